@@ -185,6 +185,11 @@ final class AggregateFunctions {
         public @Nullable Object getResult(FunctionContext context) {
             return state == null ? null : finisher.apply(state, count);
         }
+
+        @Override
+        public long estimateNumericBytes() {
+            return state instanceof BigDecimal ? Values.estimateSize(state) : 0;
+        }
     }
 
     /** Collects the arguments of all rows, nulls included, into one flat list for the finisher. */
@@ -281,6 +286,11 @@ final class AggregateFunctions {
                 sum = sum.add(number);
                 squareSum = squareSum.add(number.multiply(number));
             }
+        }
+
+        @Override
+        public long estimateNumericBytes() {
+            return Values.estimateSize(squareSum) + sum.precision() / 2;
         }
 
         @Override

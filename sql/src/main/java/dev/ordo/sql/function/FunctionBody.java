@@ -63,6 +63,11 @@ public interface FunctionBody {
         /** Returns the result so far; more rows may be added afterwards. */
         @Nullable
         Object getResult(FunctionContext context);
+
+        /** Returns the approximate size in bytes of its sums of type numeric, which have no fixed size. */
+        default long estimateNumericBytes() {
+            return 0;
+        }
     }
 
     /** Produces rows lazily. If the function is strict, the caller yields no rows instead of passing a null argument. */

@@ -9,7 +9,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** The values that min and max keep for their groups count towards a statement's memory. */
+/** The values that aggregates keep for their groups count towards a statement's memory. */
 class ExtremeValueMemoryTest {
     @ParameterizedTest
     @ValueSource(strings = {"min(body)", "max(body)", "max(ARRAY[body])"})
@@ -26,6 +26,23 @@ class ExtremeValueMemoryTest {
         database.setMemoryLimit(8 << 20);
         database.setSpillSpace(new InMemorySpillSpace(1 << 20));
         assertThat(database.query(query)).containsExactly("1000");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"sum", "avg", "var_pop"})
+    void groupsOfWideSumsSpillOrFail(String function) {
+        TestDatabase database = new TestDatabase();
+        String query = """
+                SELECT count(value) FROM (
+                  SELECT %s(amount + n) AS value FROM (SELECT repeat('9', 4000)::numeric AS amount OFFSET 0) wide, generate_series(1, 2000) n
+                  GROUP BY n) totals""".formatted(function);
+
+        database.setMemoryLimit(3 << 20);
+        assertThatThrownBy(() -> database.query(query)).hasMessageContaining("exceed the memory limit");
+
+        database.setMemoryLimit(3 << 20);
+        database.setSpillSpace(new InMemorySpillSpace(1 << 19));
+        assertThat(database.query(query)).containsExactly("2000");
     }
 
     /** The arguments together exceed the heap. */

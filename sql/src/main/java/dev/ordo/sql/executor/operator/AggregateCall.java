@@ -110,7 +110,7 @@ public record AggregateCall(
 
         private final boolean isGrowing = hasGrowingAccumulator();
         private final boolean keepsOneArgument = keepsOneArgument();
-        private long largestArgumentBytes = MAX_UNCHARGED_VALUE_BYTES;
+        private long largestValueBytes = MAX_UNCHARGED_VALUE_BYTES;
         private long heldByteCount;
 
         /** The distinct arguments that no longer fit in heldRows. */
@@ -145,8 +145,11 @@ public record AggregateCall(
                     for (Object value : values) {
                         memory.addValue(value);
                     }
-                } else if (keepsOneArgument) {
-                    chargeLargestArgument(frame, memory);
+                } else {
+                    chargeKeptValue(
+                            keepsOneArgument ? Values.estimateSize(values[0]) : accumulator.estimateNumericBytes(),
+                            frame,
+                            memory);
                 }
                 return;
             }
@@ -165,12 +168,10 @@ public record AggregateCall(
             }
         }
 
-        private void chargeLargestArgument(Frame frame, MemoryAccount memory) {
-            long argumentBytes = Values.estimateSize(values[0]);
-            if (argumentBytes > largestArgumentBytes
-                    && !frame.execution.getCatalog().hasVersion5Semantics()) {
-                memory.growArrays(1, largestArgumentBytes, argumentBytes);
-                largestArgumentBytes = argumentBytes;
+        private void chargeKeptValue(long valueBytes, Frame frame, MemoryAccount memory) {
+            if (valueBytes > largestValueBytes && !frame.execution.getCatalog().hasVersion5Semantics()) {
+                memory.growArrays(1, largestValueBytes, valueBytes);
+                largestValueBytes = valueBytes;
             }
         }
 
