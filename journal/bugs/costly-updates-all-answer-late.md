@@ -9,7 +9,7 @@ Symptom: three sites on five cores, each with 300 clients whose update takes 70 
 Cause: the pool of workers adds a thread for each task that has run for 50 ms, so that long tasks do not delay disk reads. On saturated cores every task runs that long.
 All updates then ran at once, so the pool's queue and its timeout stayed unused. The order was idle, so the congestion controller saw nothing either.
 
-Fix: `CostlyUpdateLimiter` keeps the CPU time of each statement's last execution on a worker, and lets 100 ms of it run for each core. Other updates wait in order, and get 53000 after
+Fix: `CostlyUpdateLimiter` keeps the CPU time of each statement's [recent executions](cheap-calls-disable-costly-update-limit.md) on a worker, and lets 100 ms of it run for each core. Other updates wait in order, and get 53000 after
 1.5 s once 32 have waited at once, if their statement has completed meanwhile. It applies where an overloaded site refuses anyway: before a transaction's first write or lock.
 
 | CPU time of an update; clients at each site; steal under 1% | Before | After |

@@ -16,7 +16,7 @@ import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Limits the updates that run on workers at once, by the CPU time of their last executions. Hundreds that shared the cores would all
+ * Limits the updates that run on workers at once, by the CPU time of their recent executions. Hundreds that shared the cores would all
  * be answered late, and no queue would show the overload. Thread-safe. See journal/bugs/costly-updates-all-answer-late.md.
  */
 public final class CostlyUpdateLimiter {
@@ -37,6 +37,9 @@ public final class CostlyUpdateLimiter {
 
     /** While the queue drains in time, a wait may exceed its timeout by this, less twice the expected execution time. */
     private static final long MAX_EXTENSION_NANOS = TimeUnit.MILLISECONDS.toNanos(800);
+
+    /** A cheaper execution lowers a recent cost by their difference divided by this. It may be one of a mix with costly ones. */
+    private static final int COST_DECAY_DIVISOR = 8;
 
     private static final long POLL_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
@@ -112,8 +115,10 @@ public final class CostlyUpdateLimiter {
 
     /** Records that the statement with statementHash has taken cpuNanos. */
     public void recordCost(int statementHash, long cpuNanos) {
+        long previousNanos = hasRecentLimitedCost(statementHash) ? findCostNanos(statementHash) : 0;
+        long costNanos = Math.max(cpuNanos, previousNanos - (previousNanos - cpuNanos) / COST_DECAY_DIVISOR);
         completionNanos.set(statementHash & (SLOT_COUNT - 1), clock.getAsLong());
-        setCost(statementHash, Math.clamp(cpuNanos, 0, Integer.MAX_VALUE));
+        setCost(statementHash, Math.clamp(costNanos, 0, Integer.MAX_VALUE));
     }
 
     /** As {@link #recordCost}, after an error. An early one, such as a refusal, says nothing about the statement's cost. */

@@ -35,6 +35,28 @@ class CostlyUpdateLimiterTest {
     }
 
     @Test
+    void keepsTheCostOfAStatementAfterOneCheapExecution() {
+        occupyCores(limiter);
+        limiter.recordCost(COSTLY, Duration.ofMillis(1).toNanos() / 2);
+        assertThat(tryAcquire(COSTLY)).isNull();
+
+        for (int count = 0; count < 60; count++) {
+            limiter.recordCost(COSTLY, Duration.ofMillis(1).toNanos() / 2);
+        }
+        assertThat(tryAcquire(COSTLY)).isNotNull();
+    }
+
+    @Test
+    void grantsNoBurstAfterOneCheapFailure() {
+        limiter.recordCost(COSTLY, Duration.ofMillis(50).toNanos());
+        limiter.recordFailure(COSTLY, Duration.ofMillis(2).toNanos());
+        for (int count = 0; count < 5; count++) {
+            assertThat(tryAcquire(COSTLY)).isNotNull();
+        }
+        assertThat(tryAcquire(COSTLY)).isNull();
+    }
+
+    @Test
     void refusesNeitherCheapNorVeryLongNorUnmeasuredStatements() {
         occupyCores(limiter);
 
