@@ -89,15 +89,21 @@ public final class LockParticipant implements TransactionParticipant {
             @Nullable Object[] key, boolean isShared, boolean waits, StatementAttempt attempt) {
         long lockId = LockTable.computeLockId(key);
         long call = CapturedValues.describeLock(lockId, isShared, waits);
+        AdvisoryLocks.Lock lock = new AdvisoryLocks.Lock(lockId, isShared, AdvisoryLocks.Scope.TRANSACTION);
+        boolean wasGranted = attempt.getRepeatedValue(CapturedValues.ADVISORY_LOCK, ~call) == call;
+        boolean wasRefused = attempt.getRepeatedValue(CapturedValues.ADVISORY_LOCK, call) == ~call;
+        // A re-execution may be discarded, so it must not wait for a lock that its transaction has not asked for.
+        boolean isUnrequested = attempt.isReexecution() && !wasGranted && !wasRefused && !locks.holdsLock(lock);
+        if (isUnrequested && !(TransactionLocks.isRelationKey(key) && acquireLock(lock, false, attempt))) {
+            attempt.checkSessionUseAllowed("this lock");
+        }
         // A table's lock is no side effect: a retry of the transaction releases it, and takes it again.
         if (!TransactionLocks.isRelationKey(key)) {
             attempt.recordSideEffect();
             hasClientLocks = true;
         }
         // As in replay, a refusal is an input: the session may hold the lock by now.
-        boolean isAcquired = attempt.getRepeatedValue(CapturedValues.ADVISORY_LOCK, call) != ~call
-                && acquireLock(
-                        new AdvisoryLocks.Lock(lockId, isShared, AdvisoryLocks.Scope.TRANSACTION), waits, attempt);
+        boolean isAcquired = !wasRefused && acquireLock(lock, waits, attempt);
         attempt.captureValue(CapturedValues.ADVISORY_LOCK, isAcquired ? call : ~call);
         return isAcquired;
     }

@@ -114,6 +114,10 @@ public final class Reexecution {
                             e)
                     .withHint("Retry the transaction.");
         } finally {
+            StatementNotices notices = context.participants.find(StatementNotices.class);
+            if (notices != null) {
+                notices.endReexecution(unused.equals(replacement));
+            }
             if (unused.equals(replacement)) {
                 sequenceRestoration.run();
                 checkRestoration.run();

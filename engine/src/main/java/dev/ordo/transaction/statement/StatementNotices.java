@@ -36,6 +36,9 @@ final class StatementNotices implements TransactionParticipant {
     @Nullable
     List<SessionEffects.Notice> collectedNotices;
 
+    /** Those of the running re-execution, of which the client learns only if it replaces the first execution. */
+    private final List<SessionEffects.Notice> reexecutionNotices = new ArrayList<>();
+
     // What the running attempt has raised.
     private int raisedCount;
     long byteCount;
@@ -68,7 +71,9 @@ final class StatementNotices implements TransactionParticipant {
     }
 
     private void sendOrHoldNotice(String severity, SqlException notice, StatementAttempt attempt) {
-        if (attempt.isInStatementLoop() && raisedCount < sentMessages.size()) {
+        if (attempt.isReexecution()) {
+            reexecutionNotices.add(new SessionEffects.Notice(severity, notice));
+        } else if (attempt.isInStatementLoop() && raisedCount < sentMessages.size()) {
             if (!sentMessages.get(raisedCount++).equals(String.valueOf(notice.getMessage()))) {
                 throw createAbort();
             }
@@ -112,6 +117,13 @@ final class StatementNotices implements TransactionParticipant {
             heldNotices.forEach(this::sendNotice);
         }
         heldNotices.clear();
+    }
+
+    void endReexecution(boolean isDiscarded) {
+        if (!isDiscarded) {
+            reexecutionNotices.forEach(this::sendNotice);
+        }
+        reexecutionNotices.clear();
     }
 
     @Override

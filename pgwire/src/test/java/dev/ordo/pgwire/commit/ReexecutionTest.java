@@ -2,6 +2,7 @@ package dev.ordo.pgwire.commit;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
+import static org.junit.jupiter.api.Assertions.assertTimeout;
 
 import dev.ordo.pgwire.testkit.ServerFixture;
 import java.io.IOException;
@@ -154,6 +155,40 @@ class ReexecutionTest extends ServerFixture {
         otherClient.queryRows("UPDATE seats SET sold = 10; CREATE TABLE notes (id int)");
 
         assertThat(client.query("COMMIT")).containsExactly("E:40001", "Z:I");
+    }
+
+    @Test
+    void discardedReexecutionSendsNoNoticeAfterACatalogQuery() throws IOException {
+        claimJobBeforeDdl("PERFORM to_regclass('jobs'); IF job_id = 1 THEN RAISE WARNING 'overdue'; END IF");
+
+        assertThat(client.query("COMMIT")).containsExactly("E:40001", "Z:I");
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "PERFORM pg_advisory_xact_lock(job_id), SELECT pg_advisory_lock(1)",
+        "IF job_id = 1 THEN LOCK TABLE seats; END IF, BEGIN; LOCK TABLE seats"
+    })
+    void discardedReexecutionWaitsForNoNewLock(String action, String lockStatement) throws IOException {
+        claimJobBeforeDdl(action);
+        otherClient.queryRows(lockStatement);
+
+        // A wait would last for 30 s.
+        assertThat(assertTimeout(Duration.ofSeconds(20), () -> client.query("COMMIT")))
+                .containsExactly("C:COMMIT", "Z:I");
+        assertThat(client.queryRows("SELECT job FROM runs")).containsExactly("10");
+    }
+
+    /** The first execution runs action with job_id=10, and a re-execution with job_id=1. */
+    private void claimJobBeforeDdl(String action) throws IOException {
+        createJobs();
+        client.queryRows("""
+                CREATE FUNCTION claim_job() RETURNS int LANGUAGE plpgsql AS $$ DECLARE job_id int; BEGIN
+                    %s INTO job_id; %s; RETURN job_id; END $$""".formatted(CLAIM, action));
+        client.queryRows("BEGIN; " + DENIED_QUERY);
+        client.queryRows("SELECT claim_job()");
+        client.queryRows("INSERT INTO runs (job) VALUES (10)");
+        otherClient.queryRows("INSERT INTO jobs VALUES (1); CREATE TABLE notes (id int)");
     }
 
     private void createJobs() throws IOException {
