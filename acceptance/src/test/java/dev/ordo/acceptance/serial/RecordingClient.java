@@ -171,11 +171,13 @@ final class RecordingClient {
                 .flatMap(List::stream)
                 .anyMatch(statement -> statement.sql().startsWith("ALTER TABLE"));
         // Only then does a build check the default partition beside a new one, up to the commit.
+        // No statement writes that partition directly, so no other error names it.
         boolean checksDefaultPartition = hasTinyThresholds
-                && transaction.errorMessage.contains("violates partition constraint")
+                && sqlState.equals("23514")
+                && transaction.errorMessage.contains("\"fares_early_other\" violates partition constraint")
                 && transaction.requests.stream()
                         .flatMap(List::stream)
-                        .anyMatch(statement -> statement.sql().matches("CREATE TABLE .* PARTITION OF .*"));
+                        .anyMatch(statement -> statement.sql().matches("CREATE TABLE .* PARTITION OF fares_early .*"));
         return checksDefaultPartition || sqlState.equals("23505") || (altersTable && sqlState.startsWith("23"));
     }
 
