@@ -116,7 +116,7 @@ public final class BackupSchedule implements AutoCloseable {
     /** Returns once the schedule no longer uses the store. */
     @Override
     public void close() {
-        thread.interrupt();
+        Interrupts.interruptWithoutBlocking(thread);
         synchronized (this) {
             isClosed = true;
         }

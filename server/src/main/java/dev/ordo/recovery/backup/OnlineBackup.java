@@ -61,10 +61,10 @@ public final class OnlineBackup {
         }
     }
 
-    private static Backup callInterruptibly(Callable<Backup> action, Runnable interruptionCheck)
+    static Backup callInterruptibly(Callable<Backup> action, Runnable interruptionCheck)
             throws IOException, InterruptedException {
         FutureTask<Backup> task = new FutureTask<>(action);
-        Thread.ofPlatform().name("ordo-backup-writer").daemon().start(task);
+        Thread writer = Thread.ofPlatform().name("ordo-backup-writer").daemon().start(task);
         try {
             while (true) {
                 try {
@@ -78,7 +78,7 @@ public final class OnlineBackup {
             Throwables.throwIfUnchecked(cause);
             throw new IOException(cause.getMessage(), exception);
         } finally {
-            task.cancel(true);
+            Interrupts.interruptWithoutBlocking(writer);
         }
     }
 

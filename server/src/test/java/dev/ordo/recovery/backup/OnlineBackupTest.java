@@ -9,9 +9,11 @@ import dev.ordo.server.TestSites;
 import dev.ordo.storage.persistent.RocksStore;
 import java.io.IOException;
 import java.io.RandomAccessFile;
+import java.nio.channels.spi.AbstractInterruptibleChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.CancellationException;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.extension.AnnotatedElementContext;
@@ -28,6 +30,26 @@ class OnlineBackupTest {
         public Path createTempDirectory(AnnotatedElementContext element, ExtensionContext extension)
                 throws IOException {
             return Files.createTempDirectory(Path.of("/dev/shm"), "backup");
+        }
+    }
+
+    /** As a file channel, it closes only once its system call has returned. */
+    private static final class HungChannel extends AbstractInterruptibleChannel {
+        final CompletableFuture<Void> syncStart = new CompletableFuture<>();
+        final CompletableFuture<Backup> syncEnd = new CompletableFuture<>();
+
+        Backup forceBackup() {
+            begin();
+            syncStart.complete(null);
+            while (!syncEnd.isDone()) {
+                Thread.yield(); // A system call does not clear the interrupt flag, as join does.
+            }
+            return syncEnd.join();
+        }
+
+        @Override
+        protected void implCloseChannel() {
+            syncEnd.join();
         }
     }
 
@@ -59,6 +81,22 @@ class OnlineBackupTest {
             new RandomAccessFile(fifo.toFile(), "rw").close();
             return Files.notExists(backup);
         });
+    }
+
+    @Test
+    @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+    void cancellationDoesNotWaitForAHungSync() {
+        HungChannel channel = new HungChannel();
+        try {
+            assertThatThrownBy(() -> OnlineBackup.callInterruptibly(channel::forceBackup, () -> {
+                        if (channel.syncStart.isDone()) {
+                            throw new CancellationException();
+                        }
+                    }))
+                    .isInstanceOf(CancellationException.class);
+        } finally {
+            channel.syncEnd.complete(null);
+        }
     }
 
     @Test
