@@ -78,6 +78,28 @@ class MaintenanceTest {
     }
 
     @Test
+    void diskShortagePermitsDropTriggerAndPolicyInRoutine() {
+        TestClient client = cluster.connect(1);
+        client.run("CREATE TABLE sales (id int)");
+        client.run("CREATE FUNCTION audit() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN RETURN OLD; END $$");
+        client.run("CREATE TRIGGER audit BEFORE DELETE ON sales FOR EACH ROW EXECUTE FUNCTION audit()");
+        client.run("CREATE POLICY tenant ON sales USING (true)");
+        cluster.getSite(1).diskShortage = "the disk is nearly full";
+
+        for (String sql : List.of(
+                "CREATE POLICY other ON sales USING (true)",
+                "DROP POLICY tenant ON sales; INSERT INTO sales VALUES (1)")) {
+            assertThat(catchError(() -> client.run("DO $$ BEGIN %s; END $$".formatted(sql)))
+                            .code())
+                    .isEqualTo("53100");
+        }
+        client.run("DO $$ BEGIN DROP TRIGGER audit ON sales; END $$");
+        client.run("DO $$ BEGIN DROP POLICY tenant ON sales; END $$");
+        assertThat(client.run("SELECT tgname FROM pg_trigger UNION SELECT polname FROM pg_policy"))
+                .isEmpty();
+    }
+
+    @Test
     void diskShortagePermitsOnlyReadsAndDeletions() {
         TestClient client = cluster.connect(1);
         client.run("CREATE TABLE seats (id int)");

@@ -1,9 +1,11 @@
 package dev.ordo.transaction.commit;
 
 import dev.ordo.coordinator.Cluster;
+import dev.ordo.sql.catalog.CatalogKeys;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
 import dev.ordo.statemachine.certification.Write;
+import dev.ordo.storage.VersionedValue;
 import dev.ordo.transaction.build.SpillUpload;
 import dev.ordo.transaction.record.RecordingTransaction;
 import java.util.List;
@@ -30,11 +32,22 @@ public final class DiskFullGuard {
         List<Write> writes = transaction.getResidentNetWrites();
         // DROP and TRUNCATE also write the catalog.
         boolean dropsObject = writes.stream()
-                .anyMatch(write -> write.getStorageId() >= 0 ? write.end() != null : write.value() == null);
+                .anyMatch(
+                        write -> write.getStorageId() >= 0 ? write.end() != null : shrinksCatalog(write, transaction));
         long putBytes = writes.stream()
                 .filter(write -> write.value() != null && !(dropsObject && write.getStorageId() < 0))
                 .mapToLong(Write::getByteCount)
                 .sum();
         return transaction.getWriteCount() > 0 && !SpillUpload.mayAddRows(putBytes, transaction);
+    }
+
+    /** A trigger or a policy is a part of its table's definition. */
+    private static boolean shrinksCatalog(Write write, RecordingTransaction transaction) {
+        byte[] value = write.value();
+        if (value == null) {
+            return true;
+        }
+        VersionedValue stored = transaction.getSnapshot().get(write.key(), transaction.getReadMode());
+        return stored != null && !CatalogKeys.isVersionKey(write.key()) && value.length < stored.value().length;
     }
 }
