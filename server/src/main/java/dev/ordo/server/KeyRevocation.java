@@ -44,7 +44,17 @@ final class KeyRevocation implements AutoCloseable {
     /** That the configuration with version, in the generation of a view, was the cluster's latest at time. It trusts siteSet. */
     private record Confirmation(long version, long generation, long siteSet, Instant time) {}
 
-    private record ForcedRecovery(long generation, long siteSet) {}
+    private record ForcedRecovery(long generation, long siteSet, long voterSet) {
+        /** The other survivors get their votes after the forced configuration. Any other change makes siteSet match no configuration. */
+        ForcedRecovery applyConfiguration(Configuration members) {
+            boolean isPromotion =
+                    members.getSiteSet() == siteSet && (members.getVoterSet() & ~voterSet) != SiteSet.EMPTY;
+            return new ForcedRecovery(
+                    generation,
+                    siteSet == SiteSet.EMPTY || isPromotion ? members.getSiteSet() : ALL_SITES,
+                    members.getVoterSet());
+        }
+    }
 
     private final Path file;
     private final boolean isReplica;
@@ -61,7 +71,7 @@ final class KeyRevocation implements AutoCloseable {
     private boolean isRecorded = true;
 
     /** The last forced recovery that this run of a replica has received. Its sites are empty until its configuration follows. */
-    private volatile ForcedRecovery forcedRecovery = new ForcedRecovery(0, ALL_SITES);
+    private volatile ForcedRecovery forcedRecovery = new ForcedRecovery(0, ALL_SITES, SiteSet.EMPTY);
 
     /** Also makes transport refuse the bulk channels of revoked keys. */
     KeyRevocation(Path directory, boolean isReplica, Store store, Transport transport, SiteThreads threads) {
@@ -94,12 +104,11 @@ final class KeyRevocation implements AutoCloseable {
     void receiveEntry(Entry entry) {
         long generation = LogPosition.getGeneration(entry.view());
         if (generation != LogPosition.getGeneration(entry.getPreviousView())) {
-            forcedRecovery = new ForcedRecovery(generation, SiteSet.EMPTY);
+            forcedRecovery = new ForcedRecovery(generation, SiteSet.EMPTY, SiteSet.EMPTY);
         } else if (entry.body() instanceof Configuration members) {
-            if (forcedRecovery.siteSet() == SiteSet.EMPTY) {
-                forcedRecovery = new ForcedRecovery(generation, members.getSiteSet());
-            }
             setMembers(members);
+            ForcedRecovery previous = forcedRecovery;
+            forcedRecovery = previous.applyConfiguration(members);
         }
     }
 

@@ -12,15 +12,15 @@ import java.sql.Statement;
 import java.util.Map;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class ReplicaTrustTest {
     private static final int REPLICA_ID = 64;
 
     @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void refusesADroppedSiteAfterMissingARecoveryAndAChangeOfTheMembers(boolean isEmpty, @TempDir Path directory)
-            throws Exception {
+    @CsvSource({"false, false", "true, false", "false, true"})
+    void refusesADroppedSiteAfterMissingARecoveryAndAChangeOfTheMembers(
+            boolean isEmpty, boolean revertsChange, @TempDir Path directory) throws Exception {
         try (TestSites sites = new TestSites(directory, 2, Map.of())) {
             sites.startAll();
             sites.addSite(REPLICA_ID);
@@ -38,6 +38,9 @@ class ReplicaTrustTest {
             });
             sites.waitForState(1, SiteState.ACTIVE);
             sites.addSite(3);
+            if (revertsChange) {
+                sites.execute(1, "SELECT ordo_remove_site(3)");
+            }
 
             Path file = sites.getConfiguration(REPLICA_ID).getDataDirectory().resolve(KeyRevocation.FILE_NAME);
             sites.startSite(REPLICA_ID);
