@@ -1,17 +1,17 @@
-# Transactions wait for each other's memory
+# Transactions waited for each other's memory
 
-Status: open
+Status: fixed
 
 Found by a review of the known issues at da82c549.
 
 Symptom: several sessions that wrote wide rows at the limit of a small heap got 53200 only after over 30 s.
 
-Cause: a transaction that grows beside pinned rows waits for the heap for up to 20 s each time, even if all other holders wait too. The test shows that cycle. In two runs of four and six such sessions on one site, the longest statement took 15 s.
+Cause: a transaction that grew beside pinned rows waited for the heap for up to 20 s each time, even if the other holders waited too.
 
-Fix: none. Set `statement_timeout`, which ends the wait.
+Fix: if several waiters hold most reservations, and no commit or flush is about to free heap, the largest gets 53200 after 1.5 s.
 
-Failed attempts: none was built. The store does not know whose snapshot pins its rows, so an early refusal would also fail transactions that wait for a reader which is about to end. A limit on the sum of the waits would fail long loads, which wait for each flush.
+Failed attempts: a limit on the sum of the waits would fail long loads, which wait for each flush. It was not built.
 
-Cost: none.
+Cost: the store does not know whose snapshot pins its rows. So one of those waiters also fails if a reader pins them, and would have ended within 20 s. A single waiter still waits that long.
 
-Test: `MemoryWaitTest` is expected to fail.
+Test: `MemoryWaitTest`.

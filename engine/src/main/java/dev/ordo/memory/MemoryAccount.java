@@ -19,7 +19,7 @@ public final class MemoryAccount {
 
     /** Returns whether the account has grown by byteCount. With mayWait, it waits for the heap that large commits take. */
     public boolean tryGrow(long byteCount, boolean mayWait) {
-        if ((mayWait && !memory.awaitCapacity(byteCount, owner)) || !memory.transactions.tryReserve(byteCount)) {
+        if ((mayWait && !memory.awaitCapacity(byteCount, this, owner)) || !memory.transactions.tryReserve(byteCount)) {
             return false;
         }
         addReservedBytes(byteCount);

@@ -6,7 +6,9 @@ import dev.ordo.sql.error.SqlState;
 import dev.ordo.statemachine.StateMachine;
 import dev.ordo.statemachine.message.DecodedEntry;
 import dev.ordo.storage.Store;
+import java.util.Collections;
 import java.util.Comparator;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
@@ -25,6 +27,10 @@ public final class SiteMemory {
     private static final long FIXED_HEAP_BYTES = 256 << 20;
 
     private static final long GROWTH_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(20);
+
+    /** The snapshot that pins the rows may be that of a reader which is about to end. */
+    private static final long DEADLOCK_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(1500);
+
     private static final long ENTRY_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(20);
     private static final long EVICTION_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
     private static final int MAX_FAILED_EVICTION_COUNT = 3;
@@ -53,6 +59,7 @@ public final class SiteMemory {
     private final Store store;
     private final StateMachine stateMachine;
     private final Map<Object, Evictable> evictablesByAccount = new ConcurrentHashMap<>();
+    private final Map<MemoryAccount, Long> heldBytesByWaiter = new ConcurrentHashMap<>();
 
     /** The heap for which the apply thread waits, or 0. */
     private volatile long awaitedBytes;
@@ -63,15 +70,51 @@ public final class SiteMemory {
     }
 
     /** Blocks until the reservations can grow by byteCount. Returns false if they cannot in time. It throws if owner is interrupted. */
-    public boolean awaitCapacity(long byteCount, MemoryOwner owner) {
-        for (long waitNanos = 0; !hasCapacity(byteCount); waitNanos += POLL_NANOS) {
-            if (waitNanos >= GROWTH_TIMEOUT_NANOS || isOvercommitted()) {
-                return false;
-            }
-            owner.checkInterrupted();
-            LockSupport.parkNanos(POLL_NANOS);
+    boolean awaitCapacity(long byteCount, MemoryAccount account, MemoryOwner owner) {
+        if (hasCapacity(byteCount)) {
+            return true;
         }
-        return true;
+        heldBytesByWaiter.put(account, countHeldBytes(account, owner));
+        try {
+            long victimSinceNanos = System.nanoTime();
+            for (long waitNanos = 0; !hasCapacity(byteCount); waitNanos += POLL_NANOS) {
+                long nowNanos = System.nanoTime();
+                victimSinceNanos = isDeadlockVictim(account) ? victimSinceNanos : nowNanos;
+                if (waitNanos >= GROWTH_TIMEOUT_NANOS
+                        || nowNanos - victimSinceNanos >= DEADLOCK_TIMEOUT_NANOS
+                        || isOvercommitted()) {
+                    return false;
+                }
+                owner.checkInterrupted();
+                LockSupport.parkNanos(POLL_NANOS);
+            }
+            return true;
+        } finally {
+            heldBytesByWaiter.remove(account);
+        }
+    }
+
+    /** A statement and its transaction have separate accounts. */
+    private long countHeldBytes(MemoryAccount account, MemoryOwner owner) {
+        return account.getReservedBytes()
+                + evictablesByAccount.entrySet().stream()
+                        .filter(entry -> !entry.getKey().equals(account)
+                                && entry.getValue().owner().equals(owner))
+                        .mapToLong(entry -> entry.getValue().byteCount())
+                        .sum();
+    }
+
+    /** Returns whether account is the largest of several that hold most reservations, and wait although no commit or flush is due. */
+    private boolean isDeadlockVictim(MemoryAccount account) {
+        List<Map.Entry<MemoryAccount, Long>> holders = heldBytesByWaiter.entrySet().stream()
+                .filter(entry -> entry.getValue() >= MIN_LIMITED_BYTES)
+                .toList();
+        return holders.size() > 1
+                && isNegligible(stateMachine.getPendingCommitBytes() + store.getReclaimableBytes())
+                && 2 * holders.stream().mapToLong(Map.Entry::getValue).sum() > transactions.getReservedBytes()
+                && Collections.max(holders, Map.Entry.comparingByValue())
+                        .getKey()
+                        .equals(account);
     }
 
     private boolean hasCapacity(long byteCount) {

@@ -1,7 +1,7 @@
 package dev.ordo.memory;
 
-import static dev.ordo.sql.ExpectedFailure.assertStillFails;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.reflect.Reflection;
 import dev.ordo.engine.Engine;
@@ -13,6 +13,8 @@ import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 
@@ -38,13 +40,27 @@ class MemoryWaitTest {
                     CompletableFuture.supplyAsync(() -> first.tryGrow(6 << 20, true), executor),
                     CompletableFuture.supplyAsync(() -> second.tryGrow(6 << 20, true), executor));
             try {
-                assertStillFails("Incomplete", () -> assertThat(answer).succeedsWithin(Duration.ofSeconds(3)));
+                assertThat(answer).succeedsWithin(Duration.ofSeconds(3)).isEqualTo(false);
             } finally {
                 isCancelled.set(true);
             }
         }
         first.release();
         assertThat(second.tryGrow(6 << 20, true)).isTrue();
+    }
+
+    /** The other one may be about to commit. */
+    @Test
+    void keepsWaitingForATransactionThatDoesNotWait() {
+        memory.heapBytes = 64 << 20;
+        MemoryAccount first = createAccount();
+        MemoryAccount second = createAccount();
+
+        CompletableFuture<Boolean> answer = CompletableFuture.supplyAsync(() -> first.tryGrow(6 << 20, true));
+        assertThatThrownBy(() -> answer.get(2, TimeUnit.SECONDS)).isInstanceOf(TimeoutException.class);
+        second.release();
+
+        assertThat(answer.join()).isTrue();
     }
 
     private MemoryAccount createAccount() {

@@ -30,14 +30,15 @@ class SiteMemoryTest {
     void growthWaitsForArrivingChunksButNotForAbandonedOnes() {
         client.run("SELECT 1");
         memory.heapBytes = 4 << 20;
+        MemoryAccount account = new MemoryAccount(memory, CANCELLED_CLIENT, SiteMemory.Eviction.NEVER);
         Step chunk = new Step(null, List.of(), List.of(new Write(new byte[] {2}, new byte[1 << 20], null)));
         cluster.apply(new Message.Chunk(1, 0, chunk.encode()));
 
-        assertThat(memory.awaitCapacity(512 << 10, CANCELLED_CLIENT)).isTrue();
-        assertThatThrownBy(() -> memory.awaitCapacity(1536 << 10, CANCELLED_CLIENT))
+        assertThat(memory.awaitCapacity(512 << 10, account, CANCELLED_CLIENT)).isTrue();
+        assertThatThrownBy(() -> memory.awaitCapacity(1536 << 10, account, CANCELLED_CLIENT))
                 .isInstanceOf(CancellationException.class);
         cluster.runFor(Duration.ofSeconds(20));
-        assertThat(memory.awaitCapacity(1536 << 10, CANCELLED_CLIENT)).isTrue();
+        assertThat(memory.awaitCapacity(1536 << 10, account, CANCELLED_CLIENT)).isTrue();
     }
 
     @Test
