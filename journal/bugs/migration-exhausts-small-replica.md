@@ -1,18 +1,21 @@
-# A migration that exceeds a replica's heap ends it at each start
+# A migration that exceeded a member's heap ended it at each start
 
-Status: open
+Status: fixed
 
 Found by a review of the store and its copies at da82c549.
 
-Symptom: a site with a heap of 1 GB committed a type change whose expression built a text of 8 million characters for each row. Its replica, with 120 MB, ended with `OutOfMemoryError` at each
-start. Spilled transactions and migrations of rows of 3.8 MB did not end it.
+Symptom: a site with a heap of 1 GB committed a type change whose expression built a text of 8 million characters for one row. Its replica, with 120 MB, ended with `OutOfMemoryError` at each
+start. So did a voter with 128 MB, whether it was up or down during the migration.
 
-Cause: each member computes a build itself, within limits that are the same for all heaps. `HeapShortageDetector` knows only the size of a commit's writes, so the replica does not copy the rows instead.
+Cause: each member computes a build itself, within limits that are the same for all heaps. `HeapShortageDetector` knows only the size of a commit's writes. Also, `upper`, `lower`, `initcap`
+and `translate` took 12 bytes or more for each character, of which 4 were reserved.
 
-Fix: none. Raise the replica's `memory.budget`, or delete its `data/store`.
+Fix: a member stops at a row that reserves over a quarter of its heap. Before the commit, a voter then fails the migration with 53200, and a replica or standby is passed over. At the commit,
+the member copies the rows of a site with a larger heap. That decides no outcome, so it needs no cluster version. The four functions build their result directly.
 
-Failed attempts: none was built. The JVM ends at the error, so the next start cannot tell it from a kill. A copy after several such ends would also follow repeated kills.
+Failed attempts: the quarter alone. `upper` still exhausted a heap of 128 MB.
 
-Cost: none.
+Cost: below a heap of 256 MB, a migration can be refused, or cause a copy, although its row would have fitted. If no site has declared a heap that suffices, as for a row that is written
+during COMMIT, each tries the row as before. A function that takes over four times its reservation can still exhaust a heap.
 
-Test: `SmallReplicaTest` is expected to fail.
+Test: `SmallReplicaTest`, and `RowLimitsTest.siteLeavesARowThatExceedsItsHeapOnlyToALargerHeap`.

@@ -10,7 +10,8 @@ Cause: 0.4.0 sends no [history of views](returning-holder-drops-lost-commits.md)
 
 Fix: none. Delete the backup, or the replica's `data/store` before its start.
 
-Failed attempts: none was built. Trusting such a checkpoint brings back the loss of the only copy of a commit, and the donor's release cannot change.
+Failed attempts: none was built. Trusting such a checkpoint brings back the loss of the only copy of a commit, and the donor's release cannot change. Nothing else in it is a proof: its digest
+covers only its last seqno, and a lease's time or a replica's row can be later than the replica's in a history that lacks its last entries.
 
 Cost: none.
 

@@ -8,6 +8,7 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import dev.ordo.broadcast.entry.Entry;
 import dev.ordo.broadcast.log.DeliveryListener;
 import dev.ordo.engine.Engine;
+import dev.ordo.statemachine.build.BuildMemoryException;
 import dev.ordo.statemachine.evaluation.UndecidableEntryException;
 import dev.ordo.statemachine.message.DecodedEntry;
 import dev.ordo.statemachine.version.ClusterVersion;
@@ -52,6 +53,7 @@ final class ApplyPipeline implements DeliveryListener, AutoCloseable {
     /** The decode thread compares the rows of this much of a group itself, which saves a wake-up of a prefetch thread. */
     private static final int MAX_INLINE_VERIFICATION_BYTES = 16 << 10;
 
+    private static final String HEAP_ADVICE = "; a larger memory.budget avoids the copy";
     private static final int PREFETCH_TASK_BYTES = 64 << 10;
     private static final int MAX_PREFETCH_TASKS = 4096;
     private static final int MAX_REPLAY_THREAD_COUNT = 4;
@@ -380,9 +382,11 @@ final class ApplyPipeline implements DeliveryListener, AutoCloseable {
         try {
             String shortage = engine.findHeapShortage(slot.decoded().join(), heapBytes);
             if (shortage != null) {
-                return shortage + "; a larger memory.budget avoids the copy";
+                return shortage + HEAP_ADVICE;
             }
             engine.applyEntry(slot.decoded().join());
+        } catch (BuildMemoryException shortage) {
+            return shortage.getMessage() + HEAP_ADVICE;
         } catch (RuntimeException | Error failure) {
             if (failure instanceof UndecidableEntryException
                     && donorSeqno.getAsLong() >= slot.entry().seqno()) {

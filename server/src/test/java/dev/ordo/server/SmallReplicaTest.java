@@ -1,6 +1,5 @@
 package dev.ordo.server;
 
-import static dev.ordo.sql.ExpectedFailure.assertStillFails;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
@@ -34,8 +33,7 @@ class SmallReplicaTest {
                     1,
                     "ALTER TABLE seats ALTER id TYPE text USING md5(upper(repeat(id::text || chr(955), (id = 1)::int * 4000000)))");
 
-            String output = runReplica(sites);
-            assertStillFails("OutOfMemoryError", () -> assertThat(output).contains(SUCCESS_MESSAGE));
+            assertThat(runReplica(sites)).contains(SUCCESS_MESSAGE);
         }
     }
 

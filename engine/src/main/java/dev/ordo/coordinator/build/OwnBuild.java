@@ -221,34 +221,39 @@ public final class OwnBuild {
     }
 
     private boolean mayBecomeReady(int siteId) {
-        return !hasDiskFailure(siteId)
+        return !hasLocalFailure(siteId)
                 && (siteId == site.siteId || site.listRunningSiteIds().contains(siteId));
     }
 
     private boolean hasFinished(int siteId) {
-        return isReady(siteId) || hasDiskFailure(siteId);
+        return isReady(siteId) || hasLocalFailure(siteId);
     }
 
     /**
      * A large transaction commits without such a site, as a small one does. The site applies it once its disk works. A migration
      * passes over a replica or a standby only: a voter on which its output does not fit could apply nothing further, not even a DROP.
+     * A voter whose heap is too small would have to copy all rows.
      */
-    private boolean hasDiskFailure(int siteId) {
+    private boolean hasLocalFailure(int siteId) {
         Message.ReportBuild report = reportsBySiteId.get(siteId);
         return report != null
-                && report.failure().endsWith(SqlState.IO_ERROR.code())
+                && (report.failure().endsWith(SqlState.IO_ERROR.code()) || isOutOfMemory(report))
                 && (!site.cluster.listVoterIds().contains(siteId)
                         || getLocalBuild().header.isUpload());
     }
 
+    private static boolean isOutOfMemory(Message.ReportBuild report) {
+        return report.failure().endsWith(SqlState.OUT_OF_MEMORY.code());
+    }
+
     private boolean isReady(int siteId) {
         Message.ReportBuild report = reportsBySiteId.get(siteId);
-        if (hasDiskFailure(siteId) && site.cluster.isTrueForMajority(this::mayBecomeReady)) {
+        if (hasLocalFailure(siteId) && site.cluster.isTrueForMajority(this::mayBecomeReady)) {
             return false;
         }
         if (report != null && !report.failure().isEmpty()) {
             throw new SqlException(
-                            SqlState.SERIALIZATION_FAILURE,
+                            isOutOfMemory(report) ? SqlState.OUT_OF_MEMORY : SqlState.SERIALIZATION_FAILURE,
                             "transaction aborted: its build has failed at site %d with %s"
                                     .formatted(siteId, report.failure()))
                     .withHint("See the log of that site, and retry the transaction.");

@@ -212,11 +212,10 @@ public final class BuildTable {
             RowLockCertifier rowLocks,
             Function<RuntimeException, Outcome> failureHandler) {
         boolean isBounded = record.getClusterVersion() >= ClusterVersion.SECOND_CORRECTIONS;
+        long largestHeapBytes = HeapSizeTable.getLargestHeapBytes(writer);
         RowLimits limits = isBounded
-                ? RowLimits.STANDARD
-                : RowLimits.ofVersion5(
-                        HeapSizeTable.getLargestHeapBytes(writer),
-                        Runtime.getRuntime().maxMemory());
+                ? RowLimits.ofVersion6(largestHeapBytes)
+                : RowLimits.ofVersion5(largestHeapBytes, Runtime.getRuntime().maxMemory());
         long chargedWork = 0;
         for (BuildSection.Build expected : section.builds()) {
             LocalBuild build = buildsById.get(expected.id());
@@ -241,7 +240,7 @@ public final class BuildTable {
                                         "the outcome of the transaction is unknown: " + e.getMessage(),
                                         e)
                                 : e);
-            } catch (RowLimits.HeapShortageException | CancellationException e) {
+            } catch (RowLimits.HeapShortageException | BuildMemoryException | CancellationException e) {
                 throw e;
             } catch (RuntimeException e) {
                 return failureHandler.apply(e);

@@ -149,16 +149,17 @@ public final class LocalBuild {
                 LOGGER.error("the build of {} on {} has failed", header.description(), header.tableName(), e);
             }
 
-            status = new Status(
-                    targetPhase,
-                    seal.round(),
-                    e instanceof SqlException error
-                            ? error
-                            : new SqlException(SqlState.IO_ERROR, String.valueOf(e.getMessage()), e),
-                    true,
-                    0);
+            status = new Status(targetPhase, seal.round(), convertFailure(e), true, 0);
             discardMaterialization();
         }
+    }
+
+    private static SqlException convertFailure(RuntimeException failure) {
+        return switch (failure) {
+            case SqlException error -> error;
+            case BuildMemoryException shortage -> shortage.toSqlException();
+            default -> new SqlException(SqlState.IO_ERROR, String.valueOf(failure.getMessage()), failure);
+        };
     }
 
     /** Takes rounds until one is no shorter than its predecessor, and so only covers the changes during itself. */

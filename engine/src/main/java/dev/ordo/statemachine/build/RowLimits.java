@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param maxEntryBytes the limit of the key and value of an entry
  * @param maxRowBytes the limit that is checked before a row is encoded
  * @param maxLocalRowBytes above this size, only a site with a larger heap can encode a row
+ * @param largestHeapBytes the heap of the site from which this one could copy a row that exceeds its own
  */
 record RowLimits(
         long maxWork,
@@ -19,7 +20,8 @@ record RowLimits(
         long maxWorkingBytes,
         long maxEntryBytes,
         long maxRowBytes,
-        long maxLocalRowBytes) {
+        long maxLocalRowBytes,
+        long largestHeapBytes) {
     /** Stops the site. It must not abort what another site may have committed, and could not read that row from a copy either. */
     static final class HeapShortageException extends IllegalStateException {
         HeapShortageException(String message) {
@@ -27,11 +29,24 @@ record RowLimits(
         }
     }
 
-    static final RowLimits STANDARD = new RowLimits(
-            1L << 28, 64L << 20, 96L << 20, RowSizes.MAX_ROW_BYTES, RowSizes.MAX_ROW_BYTES, Long.MAX_VALUE);
+    static final RowLimits STANDARD = ofVersion6(Long.MAX_VALUE);
+
+    /** The rest is for temporary copies of the reserved values, and for the site's other work. */
+    private static final int HEAP_BYTES_PER_RESERVED_BYTE = 4;
 
     /** A row is in the heap at least this many times on its way to a file. */
     private static final int MIN_COPY_COUNT = 3;
+
+    static RowLimits ofVersion6(long largestHeapBytes) {
+        return new RowLimits(
+                1L << 28,
+                64L << 20,
+                96L << 20,
+                RowSizes.MAX_ROW_BYTES,
+                RowSizes.MAX_ROW_BYTES,
+                Long.MAX_VALUE,
+                largestHeapBytes);
+    }
 
     /** Returns the limits of a commit at cluster version 5, which has none. It refuses only a row that has exhausted the heap of every site. */
     static RowLimits ofVersion5(long largestHeapBytes, long localHeapBytes) {
@@ -41,7 +56,16 @@ record RowLimits(
                 Long.MAX_VALUE,
                 Long.MAX_VALUE,
                 largestHeapBytes / MIN_COPY_COUNT,
-                localHeapBytes / MIN_COPY_COUNT);
+                localHeapBytes / MIN_COPY_COUNT,
+                largestHeapBytes);
+    }
+
+    /** Throws unless heapBytes suffice for reservedBytes. If no site has enough, there is nothing to copy, and each has to try. */
+    void checkHeap(long reservedBytes, long heapBytes) {
+        long neededBytes = HEAP_BYTES_PER_RESERVED_BYTE * reservedBytes;
+        if (neededBytes > heapBytes && neededBytes <= largestHeapBytes) {
+            throw new BuildMemoryException(neededBytes, heapBytes);
+        }
     }
 
     void checkRowSize(@Nullable Object[] row) {

@@ -14,6 +14,7 @@ final class RowMeter {
     }
 
     private static final long MIN_LARGE_ROW_BYTES = 8 << 20;
+    private static final long HEAP_BYTES = Runtime.getRuntime().maxMemory();
 
     /** Of all threads of all builds, only its holder has a row that takes more. */
     private static final Semaphore LARGE_ROW_PERMIT = new Semaphore(1, true);
@@ -62,6 +63,7 @@ final class RowMeter {
         if (memoryBytes > limits.maxMemoryBytes()) {
             throw ReplayDeniedException.forLimit("maxMemoryBytes", limits.maxMemoryBytes());
         }
+        limits.checkHeap(memoryBytes, HEAP_BYTES);
         awaitMemory(memoryBytes);
     }
 

@@ -223,10 +223,11 @@ final class RowPipeline {
         }
     }
 
-    /** The stages do no I/O, so each of their exceptions occurs at all sites, which it must not stop. */
+    /** The stages do no I/O, so each of their exceptions occurs at all sites, which it must not stop. Only a shortage of heap is local. */
     private static SqlException createRowError(Throwable cause) {
         return switch (cause) {
             case SqlException error -> error;
+            case BuildMemoryException shortage -> throw shortage;
             case RowMeter.AllowanceException _ ->
                 new SqlException(
                                 SqlState.SERIALIZATION_FAILURE,

@@ -74,7 +74,7 @@ public final class TableBuilder implements Materialization {
             builder.runFirstPass(snapshot, idleTask);
         } catch (RuntimeException e) {
             builder.close();
-            throw e;
+            throw e instanceof BuildMemoryException shortage ? shortage.toSqlException() : e;
         }
         builder.entries.auxiliary.close();
         return builder.entries.output;

@@ -17,6 +17,14 @@ class RowLimitsTest {
     }
 
     @Test
+    void siteLeavesARowThatExceedsItsHeapOnlyToALargerHeap() {
+        assertThatThrownBy(() -> RowLimits.ofVersion6(4000).checkHeap(1000, 3999))
+                .isInstanceOf(BuildMemoryException.class);
+        assertThatCode(() -> RowLimits.ofVersion6(4000).checkHeap(1000, 4000)).doesNotThrowAnyException();
+        assertThatCode(() -> RowLimits.ofVersion6(3999).checkHeap(1000, 3000)).doesNotThrowAnyException();
+    }
+
+    @Test
     void refusalOfARowOfVersion5DoesNotDependOnTheLocalHeap() {
         for (long localHeapBytes : new long[] {1000, 3000, 9000}) {
             assertThatThrownBy(() -> RowLimits.ofVersion5(3000, localHeapBytes).checkRowSize(row))

@@ -23,6 +23,8 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.PrimitiveIterator;
+import java.util.function.IntBinaryOperator;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
@@ -71,7 +73,7 @@ final class StringFunctions {
     }
 
     static String toLowerCase(String text) {
-        return join(text.codePoints().map(Character::toLowerCase).toArray());
+        return mapCodePoints(text, (_, c) -> Character.toLowerCase(c));
     }
 
     /** Splits the first argument at the second; an empty delimiter never matches. */
@@ -109,8 +111,19 @@ final class StringFunctions {
         context.reserveResult(length);
     }
 
-    private static String join(int[] codePoints) {
-        return new String(codePoints, 0, codePoints.length);
+    /** mapper gets its previous result, or 0, and a code point. It returns -1 to drop that. An array of them would exceed the reservation of text. */
+    private static String mapCodePoints(String text, IntBinaryOperator mapper) {
+        StringBuilder out = new StringBuilder(text.length());
+        int result = 0;
+        for (int index = 0; index < text.length(); ) {
+            int codePoint = text.codePointAt(index);
+            index += Character.charCount(codePoint);
+            result = mapper.applyAsInt(result, codePoint);
+            if (result >= 0) {
+                out.appendCodePoint(result);
+            }
+        }
+        return out.toString();
     }
 
     /** Returns the exclusive end position of a substring call: the third argument counts from the second. */
@@ -195,32 +208,22 @@ final class StringFunctions {
 
     private static void registerConversions(Definitions all) {
         all.define("lower", TEXT, TEXT).unary(StringFunctions::toLowerCase);
-        all.define("upper", TEXT, TEXT)
-                .unary((String text) ->
-                        join(text.codePoints().map(Character::toUpperCase).toArray()));
-        all.define("initcap", TEXT, TEXT).unary((String text) -> {
-            int[] codePoints = text.codePoints().toArray();
-            for (int i = 0; i < codePoints.length; i++) {
-                codePoints[i] = i > 0 && Character.isLetterOrDigit(codePoints[i - 1])
-                        ? Character.toLowerCase(codePoints[i])
-                        : Character.toUpperCase(codePoints[i]);
-            }
-            return join(codePoints);
-        });
+        all.define("upper", TEXT, TEXT).unary((String text) -> mapCodePoints(text, (_, c) -> Character.toUpperCase(c)));
+        all.define("initcap", TEXT, TEXT)
+                .unary((String text) -> mapCodePoints(
+                        text,
+                        (previous, c) -> Character.isLetterOrDigit(previous)
+                                ? Character.toLowerCase(c)
+                                : Character.toUpperCase(c)));
         all.define("reverse", TEXT, TEXT)
                 .unary((String text) -> new StringBuilder(text).reverse().toString());
         all.define("translate", TEXT, TEXT, TEXT, TEXT).scalar(call -> {
-            int[] from = call.getText(1).codePoints().toArray();
-            int[] to = call.getText(2).codePoints().toArray();
+            PrimitiveIterator.OfInt to = call.getText(2).codePoints().iterator();
             Map<Integer, Integer> replacements = new HashMap<>();
-            for (int i = 0; i < from.length; i++) {
-                replacements.putIfAbsent(from[i], i < to.length ? to[i] : -1);
-            }
-            return join(call.getText(0)
+            call.getText(1)
                     .codePoints()
-                    .map(c -> replacements.getOrDefault(c, c))
-                    .filter(c -> c >= 0)
-                    .toArray());
+                    .forEachOrdered(c -> replacements.putIfAbsent(c, to.hasNext() ? to.nextInt() : -1));
+            return mapCodePoints(call.getText(0), (_, c) -> replacements.getOrDefault(c, c));
         });
         all.define("ascii", INT4, TEXT).unary((String text) -> text.isEmpty() ? 0L : (long) text.codePointAt(0));
         all.define("chr", TEXT, INT4).unary((Long code) -> {
