@@ -41,6 +41,9 @@ public final class CostlyUpdateLimiter {
     /** A cheaper execution lowers a recent cost by their difference divided by this. It may be one of a mix with costly ones. */
     private static final int COST_DECAY_DIVISOR = 8;
 
+    /** Later updates may pass the oldest waiter until they have cost as much as it, or this. */
+    private static final long MAX_BYPASS_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+
     private static final long POLL_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
     /** In place of the cost of a statement that has no slot. */
@@ -88,6 +91,9 @@ public final class CostlyUpdateLimiter {
     private final Map<Integer, Long> grantedNanosByStatement = new HashMap<>();
     private long grantedNanos;
     private long grantCount;
+
+    /** The weight of the permits that have passed the oldest waiter since one was last granted in the order of arrival. */
+    private long bypassNanos;
 
     /** For how long the last released permit was held. */
     private long lastHoldNanos;
@@ -246,12 +252,20 @@ public final class CostlyUpdateLimiter {
 
     private void grantPermits() {
         while (!waitingPermits.isEmpty() && grantedNanos < capacityNanos) {
-            Permit permit = selectNextPermit();
+            Permit oldestPermit = waitingPermits.getFirst();
+            Permit permit = mayBypass(oldestPermit) ? selectNextPermit() : oldestPermit;
             grantPermit(permit);
+            bypassNanos = permit.equals(oldestPermit) ? 0 : bypassNanos + permit.weightNanos;
             if (!permit.thread.equals(Thread.currentThread())) {
                 LockSupport.unpark(permit.thread);
             }
         }
+    }
+
+    /** Without this bound, some cheaper statement would always have a smaller share than a costly one. */
+    private boolean mayBypass(Permit oldestPermit) {
+        long costNanos = findCostNanos(oldestPermit.statementHash);
+        return bypassNanos < (costNanos < 0 ? NANOS_PER_CORE : Math.min(costNanos, MAX_BYPASS_NANOS));
     }
 
     /** Returns the first waiter of the statement with the least share of the cores, so that one statement's excess refuses no other. */

@@ -8,6 +8,7 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.concurrent.CancellationException;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.Test;
@@ -129,6 +130,32 @@ class CostlyUpdateLimiterTest {
                 })));
 
         assertThat(cheaperPermit.get()).isNotNull();
+    }
+
+    /** Whenever a permit is released, a cheaper statement is waiting too. */
+    @Test
+    void grantsTheOldestWaiterAfterALimitedAmountOfCheaperWork() {
+        limiter.recordCost(COSTLY, Duration.ofMillis(100).toNanos());
+        assertThat(tryAcquire(COSTLY)).isNotNull();
+        limiter.recordCost(OTHER, Duration.ofMillis(50).toNanos());
+        Queue<Permit> running = new ArrayDeque<>();
+        running.add(tryAcquire(OTHER));
+        running.add(tryAcquire(OTHER));
+        AtomicInteger roundCount = new AtomicInteger();
+
+        Permit permit = limiter.acquirePermit(COSTLY, TIMEOUT_NANOS, () -> {
+            assertThat(roundCount.incrementAndGet()).isLessThanOrEqualTo(3);
+            Permit cheaperPermit = limiter.acquirePermit(OTHER, 1, () -> {
+                limiter.releasePermit(running.remove());
+                nowNanos.addAndGet(Duration.ofMillis(200).toNanos());
+            });
+            if (cheaperPermit != null) {
+                running.add(cheaperPermit);
+            }
+        });
+
+        assertThat(permit).isNotNull();
+        assertThat(roundCount).hasValue(3);
     }
 
     /** Cheaper updates keep the second core busy until just after the timeout, and have no backlog. */
