@@ -122,6 +122,9 @@ public final class CostlyUpdateLimiter {
     /** Records that the statement with statementHash has taken cpuNanos. */
     public void recordCost(int statementHash, long cpuNanos) {
         long previousNanos = hasRecentLimitedCost(statementHash) ? findCostNanos(statementHash) : 0;
+        if (previousNanos > 0 && cpuNanos > MAX_COST_NANOS) {
+            return; // One long execution among limited ones does not make the statement a batch job.
+        }
         long costNanos = Math.max(cpuNanos, previousNanos - (previousNanos - cpuNanos) / COST_DECAY_DIVISOR);
         completionNanos.set(statementHash & (SLOT_COUNT - 1), clock.getAsLong());
         setCost(statementHash, Math.clamp(costNanos, 0, Integer.MAX_VALUE));

@@ -48,6 +48,19 @@ class CostlyUpdateLimiterTest {
     }
 
     @Test
+    void exemptsAStatementOnlyIfAllOfItsRecentExecutionsWereLong() {
+        occupyCores(limiter);
+        limiter.recordCost(COSTLY, Duration.ofSeconds(2).toNanos());
+        assertThat(tryAcquire(COSTLY)).isNull();
+
+        nowNanos.addAndGet(Duration.ofSeconds(1).toNanos());
+        limiter.recordCost(COSTLY, Duration.ofSeconds(2).toNanos());
+        nowNanos.addAndGet(Duration.ofSeconds(1).toNanos());
+        limiter.recordCost(COSTLY, Duration.ofSeconds(2).toNanos());
+        assertThat(tryAcquire(COSTLY)).isNotNull();
+    }
+
+    @Test
     void grantsNoBurstAfterOneCheapFailure() {
         limiter.recordCost(COSTLY, Duration.ofMillis(50).toNanos());
         limiter.recordFailure(COSTLY, Duration.ofMillis(2).toNanos());
