@@ -42,7 +42,7 @@ class OnlineBackupTest {
             begin();
             syncStart.complete(null);
             while (!syncEnd.isDone()) {
-                Thread.yield(); // A system call does not clear the interrupt flag, as join does.
+                Thread.onSpinWait(); // A system call does not clear the interrupt flag, as join does.
             }
             return syncEnd.join();
         }
