@@ -223,3 +223,20 @@ A model that wrote none of the earlier tests did these at 0133d6e3, on three cor
 | The two dumps | `pg_dump` and `psql` | [Both fail](../bugs/printed-view-is-refused.md), as in PostgreSQL 15. `UnrestorableViewTest` is expected to fail |
 
 The overload from reconnections at `socketTimeout=1` needs nine cold sites on 32 cores, and was not run. It still has no test.
+
+## The tests from da82c549 to b37db988
+
+A model that wrote none of these changes read each one that removes or alters a line of an existing test. The verdicts are model-labelled.
+
+| Test | Change | Verdict |
+| --- | --- | --- |
+| `RecordingClient`, in 2a90d37d | Under tiny thresholds, it does not compare a partition violation at the end of a block that has created a partition | Justified, since a build reports a later row at `COMMIT`, but too broad: it also excused the errors of ordinary writes. Since 9848bde4 it excuses only 23514 that names the default partition. As after `ALTER TABLE`, nothing checks that such a row existed. `SerialComparisonTest` is as strict as before |
+| `NameResolution`, `RandomStatements`, `HeldResultTest`, `PipelinedCommitTest`, `ReadFreshnessTest`, `InterruptedWaitTest` | `to_char` is wrapped in `initcap` | As strict. They need a statement that cannot be replayed, and the results and random draws are the same. These workloads therefore do not replay `to_char`, which `ConflictScopeTest` does |
+| `ConflictScopeTest` | Its unreplayable function is `regexp_replace`, and two expected failures pass | Stricter. The former statement must commit |
+| `FailoverUnderLoadTest.sharesTheRefusalsBeyondTheCapacity` | A burst of 198% instead of 144%, since that causes no refusal any more | As strict. The original burst has a test of its own, with no refusal and 1.5 s instead of 3 s. That holds for its seed: [5 of 16 such bursts](../bugs/few-sites-refuse-a-burst.md) still have refusals |
+| `PartitionScenarioTest.findsRoutesOfLongChainWithinBound` | An expected failure passes | Stricter, with the same seeds, chains and bound |
+| `OwnRowLockTest`, `SetvalRollbackTest`, `SharedLimitsTest`, `MemoryWaitTest`, `SmallReplicaTest` | Expected failures became plain tests | Stricter. The exclusion key's two sessions are now at different sites, and its table has a primary key. The cases of `RESTART` and of 40001 in `SetvalRollbackTest` are back |
+| `StoredPasswordTest` | It searches the messages for a part of the password | Stricter |
+| `CancelForwarderTest`, `UpstreamLinkTest`, `ReplicaTransferTest`, `ReplicaTrustTest`, `StateTransferTest`, `SiteMemoryTest`, `PointInTimeRecoveryTest`, `PublicationChangeTest`, `RandomFaults` | Changed signatures and fixtures, and more cases | As strict, with the same assertions, limits and seeds |
+
+The reviewer wrote 9848bde4, and the new cases of `TimestampOrderTest`, `ExtremeValueMemoryTest.groupsOfWideSumsSpillOrFail` and two of `CostlyUpdateLimiterTest`. These only add checks, and had no other review.
