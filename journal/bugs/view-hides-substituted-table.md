@@ -10,8 +10,9 @@ Cause: `ReachableRoutines` followed only routines, so `Namesakes` did not see th
 
 Fix: one traversal, which `CalledRoutines` shares, follows the dependencies of each object and the relations that a quoted body names. For a table, it adds its triggers, its partitions and the tables that its cascades change.
 
-Failed attempts: none.
+Failed attempts: the traversal first ran for every action, and was cubic: a cascade to 300 tables whose triggers read their parent took 30 s in the independent test of roles.
+It now runs only once the path selects a substitute for some name, and finds routines by their first word.
 
 Cost: more actions run as their caller, and more index builds get 42501, under a path that selects another role's namesake. A table that the code only reads counts with its triggers and cascades too.
 
-Test: `CodeAuthorsTest.referentialActionFindsANamesakeBehindARelation`.
+Test: `CodeAuthorsTest.referentialActionFindsANamesakeBehindARelation` and `codeIsExaminedOnlyUnderAPathThatSelectsANamesake`.

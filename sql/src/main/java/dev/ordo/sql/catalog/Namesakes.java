@@ -4,18 +4,40 @@ import com.google.common.base.Suppliers;
 import com.google.common.collect.Multimaps;
 import java.util.Collection;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Finds out whether a search path makes the code of table use a relation or type that may stand in for the intended one. */
 public final class Namesakes {
+    private static final int MAX_CACHED_RESULT_COUNT = 1024;
+
+    private record Caller(List<String> searchPath, int roleOid) {}
+
     private final Catalog catalog;
     private final Table table;
     private final Supplier<Collection<Collection<SchemaObject>>> groups = Suppliers.memoize(this::listGroups);
 
+    /** The names that the code may use. They can take a traversal of the whole catalog, so they are needed only once a path selects a substitute. */
+    private final Supplier<Set<String>> names;
+
+    private final Map<Caller, Optional<SchemaObject>> substitutesByCaller = new ConcurrentHashMap<>();
+
     public Namesakes(Catalog catalog, Table table) {
+        this(
+                catalog,
+                table,
+                () -> ReachableRoutines.listForTable(table, catalog).stream()
+                        .flatMap(routine -> ReachableRoutines.listPossibleNames(routine).stream())
+                        .collect(Collectors.toSet()));
+    }
+
+    Namesakes(Catalog catalog, Table table, Supplier<Set<String>> names) {
+        this.names = Suppliers.memoize(names::get);
         this.catalog = catalog;
         this.table = table;
     }
@@ -25,13 +47,25 @@ public final class Namesakes {
      * lacks the privileges of role. Returns null if there is none.
      */
     public @Nullable SchemaObject findSubstitute(List<String> searchPath, Role role) {
+        if (substitutesByCaller.size() > MAX_CACHED_RESULT_COUNT) {
+            substitutesByCaller.clear();
+        }
+        return substitutesByCaller
+                .computeIfAbsent(
+                        new Caller(List.copyOf(searchPath), role.oid()),
+                        _ -> Optional.ofNullable(searchGroups(searchPath, role)))
+                .orElse(null);
+    }
+
+    private @Nullable SchemaObject searchGroups(List<String> searchPath, Role role) {
         for (Collection<SchemaObject> group : groups.get()) {
             SchemaObject selected = select(group, Catalog.expandSearchPath(searchPath, role.name()), role);
             if (selected != null
                     && !selected.equals(select(group, catalog.getDefinitionSearchPath(table.schemaOid()), role))
                     && !new AccessControl(
                                     catalog, catalog.getRole(selected.header().ownerOid()))
-                            .canActAs(role.oid())) {
+                            .canActAs(role.oid())
+                    && names.get().contains(selected.name())) {
                 return selected;
             }
         }
@@ -48,15 +82,12 @@ public final class Namesakes {
                 .orElse(null);
     }
 
-    /** Returns the relations and types that share a name which the code may use. */
+    /** Returns the relations and types that share a name, unless table has no code. */
     private Collection<Collection<SchemaObject>> listGroups() {
-        Set<String> names = ReachableRoutines.listForTable(table, catalog).stream()
-                .flatMap(routine -> ReachableRoutines.listPossibleNames(routine).stream())
-                .collect(Collectors.toSet());
-        List<SchemaObject> objects = names.isEmpty()
+        List<SchemaObject> objects = !ReachableRoutines.mayRunRoutine(table, catalog)
                 ? List.of()
                 : catalog.getObjects(SchemaObject.class).stream()
-                        .filter(object -> !(object instanceof Routine) && names.contains(object.name()))
+                        .filter(object -> !(object instanceof Routine))
                         .toList();
         return Multimaps.index(objects, SchemaObject::name).asMap().values().stream()
                 .filter(group -> group.size() > 1)

@@ -2,6 +2,7 @@ package dev.ordo.sql.catalog;
 
 import com.google.common.base.Ascii;
 import com.google.common.base.Suppliers;
+import com.google.common.collect.Iterables;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Multimaps;
 import dev.ordo.sql.ast.QualifiedName;
@@ -23,6 +24,7 @@ import java.util.function.Supplier;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** An upper bound on the routines that a call can run. A quoted body may call each routine whose name is one of its words. */
@@ -52,8 +54,17 @@ public final class ReachableRoutines {
 
     /** Returns the routines that a statement on table can run, also through views and through the triggers and expressions of other tables. */
     static List<Routine> listForTable(Table table, Catalog catalog) {
-        Function<Routine, List<SchemaObject>> namedObjects =
-                createNameSearch(() -> catalog.getObjects(Relation.class), catalog);
+        return listForTable(table, createNameSearch(() -> catalog.getObjects(Relation.class), catalog), catalog);
+    }
+
+    /** Returns whether {@link #listForTable} finds any routine. It reads no quoted body. */
+    static boolean mayRunRoutine(Table table, Catalog catalog) {
+        return !table.triggers().isEmpty()
+                || !listForTable(table, _ -> List.of(), catalog).isEmpty();
+    }
+
+    private static List<Routine> listForTable(
+            Table table, Function<Routine, List<SchemaObject>> namedObjects, Catalog catalog) {
         List<Table> tables = Stream.concat(
                         Partitions.listPathToRoot(catalog, table).stream().skip(1),
                         Partitions.listTree(catalog, table).stream())
@@ -116,10 +127,18 @@ public final class ReachableRoutines {
             Supplier<List<? extends Relation>> relations, Catalog catalog) {
         Supplier<ListMultimap<String, ? extends Relation>> relationsByName =
                 Suppliers.memoize(() -> Multimaps.index(relations.get(), Relation::name));
+        Supplier<List<Routine>> routines = Suppliers.memoize(() -> catalog.getObjects(Routine.class));
+        Supplier<ListMultimap<String, Integer>> indexesByFirstWord = Suppliers.memoize(() -> Multimaps.index(
+                IntStream.range(0, routines.get().size()).boxed().toList(),
+                index -> Iterables.getFirst(listWords(routines.get().get(index).name()), "")));
         return caller -> {
             Set<String> words = Set.copyOf(listWords(caller.body()));
+            // The routines keep the catalog's order, on which the search path of a rebuild depends.
             return Stream.<SchemaObject>concat(
-                            catalog.getObjects(Routine.class).stream()
+                            Stream.concat(Stream.of(""), words.stream())
+                                    .flatMap(word -> indexesByFirstWord.get().get(word).stream())
+                                    .sorted()
+                                    .map(index -> routines.get().get(index))
                                     .filter(routine -> words.containsAll(listWords(routine.name()))),
                             listPossibleNames(caller).stream()
                                     .sorted()

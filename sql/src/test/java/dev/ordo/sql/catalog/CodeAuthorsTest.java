@@ -5,7 +5,11 @@ import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import dev.ordo.sql.ExpectedFailure;
 import dev.ordo.sql.TestDatabase;
+import dev.ordo.sql.ast.QualifiedName;
 import dev.ordo.sql.error.SqlException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -186,6 +190,30 @@ class CodeAuthorsTest {
 
         database.execute("SET search_path = own, public");
         assertThat(getError("DELETE FROM trips")).hasMessage("role=app");
+    }
+
+    /** Each of the cascades to the children of one parent would otherwise examine the code of all of them. */
+    @Test
+    void codeIsExaminedOnlyUnderAPathThatSelectsANamesake() {
+        database.executeScript("""
+                CREATE SCHEMA own AUTHORIZATION app;
+                CREATE TABLE bookings (trip int CHECK (compute(trip) > 0));
+                SET role = app;
+                CREATE TABLE own.trips (id int)""");
+        Catalog catalog = new CatalogStore(List.of()).load(database.getTransaction());
+        Table table = (Table) catalog.getRelation(new QualifiedName("public", "bookings"), List.of());
+        List<Table> examinedTables = new ArrayList<>();
+        Namesakes namesakes = new Namesakes(catalog, table, () -> {
+            examinedTables.add(table);
+            return Set.of("trips");
+        });
+
+        assertThat(namesakes.findSubstitute(List.of("public"), catalog.getRole("ordo")))
+                .isNull();
+        assertThat(examinedTables).isEmpty();
+        assertThat(namesakes.findSubstitute(List.of("own", "public"), catalog.getRole("ordo")))
+                .isNotNull();
+        assertThat(examinedTables).hasSize(1);
     }
 
     @Test
