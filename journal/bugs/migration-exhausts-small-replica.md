@@ -13,9 +13,10 @@ and `translate` took 12 bytes or more for each character, of which 4 were reserv
 Fix: a member stops at a row that reserves over a quarter of its heap. Before the commit, a voter then fails the migration with 53200, and a replica or standby is passed over. At the commit,
 the member copies the rows of a site with a larger heap. That decides no outcome, so it needs no cluster version. The four functions build their result directly.
 
-Failed attempts: the quarter alone. `upper` still exhausted a heap of 128 MB.
+Failed attempts: the quarter alone. `upper` still exhausted a heap of 128 MB. Then the largest heap of any site counted as the donor's. The independent test of the fixes of the store
+at 0ef823ae halted two small sites beside a large dead one, since both waited for a copy. Now a heap counts only if every quorum has it.
 
-Cost: below a heap of 256 MB, a migration can be refused, or cause a copy, although its row would have fitted. If no site has declared a heap that suffices, as for a row that is written
+Cost: below a heap of 256 MB, a migration can be refused, or cause a copy, although its row would have fitted. If a quorum may lack a heap that suffices, as for a row that is written
 during COMMIT, each tries the row as before. A function that takes over four times its reservation can still exhaust a heap.
 
-Test: `SmallReplicaTest`, and `RowLimitsTest.siteLeavesARowThatExceedsItsHeapOnlyToALargerHeap`.
+Test: `SmallReplicaTest`, and `RowLimitsTest.siteLeavesARowThatExceedsItsHeapOnlyToALargerHeap` and `HeapSizeTableTest`.

@@ -34,6 +34,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.TimeUnit;
@@ -212,10 +213,15 @@ public final class BuildTable {
             RowLockCertifier rowLocks,
             Function<RuntimeException, Outcome> failureHandler) {
         boolean isBounded = record.getClusterVersion() >= ClusterVersion.SECOND_CORRECTIONS;
-        long largestHeapBytes = HeapSizeTable.getLargestHeapBytes(writer);
+        long donorHeapBytes = HeapSizeTable.getQuorumHeapBytes(
+                writer,
+                Objects.requireNonNull(ClusterRecord.readOrderState(writer)).getConfiguration());
         RowLimits limits = isBounded
-                ? RowLimits.ofVersion6(largestHeapBytes)
-                : RowLimits.ofVersion5(largestHeapBytes, Runtime.getRuntime().maxMemory());
+                ? RowLimits.ofVersion6(donorHeapBytes)
+                : RowLimits.ofVersion5(
+                        HeapSizeTable.getLargestHeapBytes(writer),
+                        Runtime.getRuntime().maxMemory(),
+                        donorHeapBytes);
         long chargedWork = 0;
         for (BuildSection.Build expected : section.builds()) {
             LocalBuild build = buildsById.get(expected.id());

@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param maxEntryBytes the limit of the key and value of an entry
  * @param maxRowBytes the limit that is checked before a row is encoded
  * @param maxLocalRowBytes above this size, only a site with a larger heap can encode a row
- * @param largestHeapBytes the heap of the site from which this one could copy a row that exceeds its own
+ * @param donorHeapBytes the heap of a site that is sure to run, and from which this one could copy a row that exceeds its own
  */
 record RowLimits(
         long maxWork,
@@ -21,7 +21,7 @@ record RowLimits(
         long maxEntryBytes,
         long maxRowBytes,
         long maxLocalRowBytes,
-        long largestHeapBytes) {
+        long donorHeapBytes) {
     /** Stops the site. It must not abort what another site may have committed, and could not read that row from a copy either. */
     static final class HeapShortageException extends IllegalStateException {
         HeapShortageException(String message) {
@@ -37,7 +37,7 @@ record RowLimits(
     /** A row is in the heap at least this many times on its way to a file. */
     private static final int MIN_COPY_COUNT = 3;
 
-    static RowLimits ofVersion6(long largestHeapBytes) {
+    static RowLimits ofVersion6(long donorHeapBytes) {
         return new RowLimits(
                 1L << 28,
                 64L << 20,
@@ -45,11 +45,11 @@ record RowLimits(
                 RowSizes.MAX_ROW_BYTES,
                 RowSizes.MAX_ROW_BYTES,
                 Long.MAX_VALUE,
-                largestHeapBytes);
+                donorHeapBytes);
     }
 
     /** Returns the limits of a commit at cluster version 5, which has none. It refuses only a row that has exhausted the heap of every site. */
-    static RowLimits ofVersion5(long largestHeapBytes, long localHeapBytes) {
+    static RowLimits ofVersion5(long largestHeapBytes, long localHeapBytes, long donorHeapBytes) {
         return new RowLimits(
                 Long.MAX_VALUE,
                 Long.MAX_VALUE,
@@ -57,13 +57,13 @@ record RowLimits(
                 Long.MAX_VALUE,
                 largestHeapBytes / MIN_COPY_COUNT,
                 localHeapBytes / MIN_COPY_COUNT,
-                largestHeapBytes);
+                donorHeapBytes);
     }
 
-    /** Throws unless heapBytes suffice for reservedBytes. If no site has enough, there is nothing to copy, and each has to try. */
+    /** Throws unless heapBytes suffice for reservedBytes. If no donor has enough, there may be nothing to copy, and each site has to try. */
     void checkHeap(long reservedBytes, long heapBytes) {
         long neededBytes = HEAP_BYTES_PER_RESERVED_BYTE * reservedBytes;
-        if (neededBytes > heapBytes && neededBytes <= largestHeapBytes) {
+        if (neededBytes > heapBytes && neededBytes <= donorHeapBytes) {
             throw new BuildMemoryException(neededBytes, heapBytes);
         }
     }

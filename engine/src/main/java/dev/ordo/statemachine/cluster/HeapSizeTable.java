@@ -92,6 +92,17 @@ public final class HeapSizeTable {
                 .orElse(Long.MAX_VALUE);
     }
 
+    /** Returns the heap that at least one voter of any quorum of configuration has declared. */
+    public static long getQuorumHeapBytes(StoreReader state, Configuration configuration) {
+        long[] byteCounts = configuration.sites().stream()
+                .filter(Configuration.Site::isVoter)
+                .mapToLong(site -> getHeapBytes(state, site.id()))
+                .map(byteCount -> byteCount == Long.MAX_VALUE ? 0 : byteCount)
+                .sorted()
+                .toArray();
+        return byteCounts[(byteCounts.length - 1) / 2];
+    }
+
     /** Returns {@link Long#MAX_VALUE} if the site has declared none. */
     public static long getHeapBytes(StoreReader state, int siteId) {
         VersionedValue row = state.get(getKey(siteId), BlockingMode.BLOCKING);

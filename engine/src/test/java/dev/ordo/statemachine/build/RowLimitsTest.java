@@ -11,8 +11,9 @@ class RowLimitsTest {
 
     @Test
     void siteDoesNotAbortARowOfVersion5ThatALargerHeapHolds() {
-        assertThatCode(() -> RowLimits.ofVersion5(9000, 9000).checkRowSize(row)).doesNotThrowAnyException();
-        assertThatThrownBy(() -> RowLimits.ofVersion5(9000, 3000).checkRowSize(row))
+        assertThatCode(() -> RowLimits.ofVersion5(9000, 9000, 9000).checkRowSize(row))
+                .doesNotThrowAnyException();
+        assertThatThrownBy(() -> RowLimits.ofVersion5(9000, 3000, 9000).checkRowSize(row))
                 .isInstanceOf(RowLimits.HeapShortageException.class);
     }
 
@@ -27,7 +28,8 @@ class RowLimitsTest {
     @Test
     void refusalOfARowOfVersion5DoesNotDependOnTheLocalHeap() {
         for (long localHeapBytes : new long[] {1000, 3000, 9000}) {
-            assertThatThrownBy(() -> RowLimits.ofVersion5(3000, localHeapBytes).checkRowSize(row))
+            assertThatThrownBy(() ->
+                            RowLimits.ofVersion5(3000, localHeapBytes, 3000).checkRowSize(row))
                     .isInstanceOf(SqlException.class);
         }
     }
