@@ -8,8 +8,11 @@ Symptom: on two cores, 80 clients called six functions of 10 ms, and 60 called o
 
 Cause: the statement with the least share of the cores was always next, and one of the cheap ones always had less. The costly statement's cost then expired, so its waiters were all admitted at their timeout.
 
-Fix: later updates pass the oldest waiter only until they have cost as much as it, or 250 ms. The same loads now have no answer after 2.5 s, and the four clients get no refusal.
+Fix: later updates pass a statement's oldest waiters only until they have cost as much as one of them, or 250 ms. A cost expires later by three times itself.
+The same loads now have no answer after 2.5 s, and the four clients are refused only if the cheap ones are too.
+
+Failed attempt: one count for the whole queue. Costlier waiters timed out before it reached their cost, and each cheap one at the head reset it.
 
 Cost: beside a job's backlog, cheaper updates get about half of the cores, and less if the job's statements take over 250 ms. Their excess gets 53000.
 
-Test: `CostlyUpdateLimiterTest.grantsTheOldestWaiterAfterALimitedAmountOfCheaperWork`.
+Test: `CostlyUpdateLimiterTest.grantsTheOldestWaiterAfterALimitedAmountOfCheaperWork`, `grantsAStatementWhoseEarlierWaitersWerePassed` and `keepsAHighCostForLongerThanOneExecutionTakes`.

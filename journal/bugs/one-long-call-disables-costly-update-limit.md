@@ -8,7 +8,7 @@ Symptom: 300 clients on two cores called a function of 60 ms, and one call in te
 
 Cause: one execution of over 1 s made the statement a batch job until its next completion, so all arrivals and all waiters at their timeout were admitted.
 
-Fix: a long execution counts only if the statement has had no limited one for 1.5 s. The same load now has no answer after 2.2 s.
+Fix: a long execution counts only if the statement has had no limited one for 1.5 s and three times its cost. The same load now has no answer after 2.2 s.
 
 Cost: under an overload, a job can get 53000 if some of its executions take less than 1 s.
 

@@ -35,6 +35,9 @@ public final class CostlyUpdateLimiter {
     /** An older cost does not justify a refusal: the statement's running executions may be far longer ones. */
     private static final long COST_LIFETIME_NANOS = TimeUnit.MILLISECONDS.toNanos(1500);
 
+    /** A cost lives longer by this multiple of itself, since the next execution shares its core and so takes longer. */
+    private static final int COST_LIFETIME_FACTOR = 3;
+
     /** While the queue drains in time, a wait may exceed its timeout by this, less twice the expected execution time. */
     private static final long MAX_EXTENSION_NANOS = TimeUnit.MILLISECONDS.toNanos(800);
 
@@ -92,8 +95,8 @@ public final class CostlyUpdateLimiter {
     private long grantedNanos;
     private long grantCount;
 
-    /** The weight of the permits that have passed the oldest waiter since one was last granted in the order of arrival. */
-    private long bypassNanos;
+    /** By slot: the weight that has passed the statement's oldest waiters since its last grant. One waiter may time out before that suffices. */
+    private final long[] bypassNanos = new long[SLOT_COUNT];
 
     /** For how long the last released permit was held. */
     private long lastHoldNanos;
@@ -189,8 +192,10 @@ public final class CostlyUpdateLimiter {
     }
 
     private boolean hasRecentLimitedCost(int statementHash) {
-        return isLimited(findCostNanos(statementHash))
-                && clock.getAsLong() - completionNanos.get(statementHash & (SLOT_COUNT - 1)) < COST_LIFETIME_NANOS;
+        long costNanos = findCostNanos(statementHash);
+        return isLimited(costNanos)
+                && clock.getAsLong() - completionNanos.get(statementHash & (SLOT_COUNT - 1))
+                        < COST_LIFETIME_NANOS + COST_LIFETIME_FACTOR * costNanos;
     }
 
     private static boolean isLimited(long costNanos) {
@@ -258,7 +263,10 @@ public final class CostlyUpdateLimiter {
             Permit oldestPermit = waitingPermits.getFirst();
             Permit permit = mayBypass(oldestPermit) ? selectNextPermit() : oldestPermit;
             grantPermit(permit);
-            bypassNanos = permit.equals(oldestPermit) ? 0 : bypassNanos + permit.weightNanos;
+            bypassNanos[permit.statementHash & (SLOT_COUNT - 1)] = 0;
+            if (!permit.equals(oldestPermit)) {
+                bypassNanos[oldestPermit.statementHash & (SLOT_COUNT - 1)] += permit.weightNanos;
+            }
             if (!permit.thread.equals(Thread.currentThread())) {
                 LockSupport.unpark(permit.thread);
             }
@@ -268,7 +276,8 @@ public final class CostlyUpdateLimiter {
     /** Without this bound, some cheaper statement would always have a smaller share than a costly one. */
     private boolean mayBypass(Permit oldestPermit) {
         long costNanos = findCostNanos(oldestPermit.statementHash);
-        return bypassNanos < (costNanos < 0 ? NANOS_PER_CORE : Math.min(costNanos, MAX_BYPASS_NANOS));
+        return bypassNanos[oldestPermit.statementHash & (SLOT_COUNT - 1)]
+                < (costNanos < 0 ? NANOS_PER_CORE : Math.min(costNanos, MAX_BYPASS_NANOS));
     }
 
     /** Returns the first waiter of the statement with the least share of the cores, so that one statement's excess refuses no other. */

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.ordo.coordinator.admission.CostlyUpdateLimiter.Permit;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -53,7 +54,7 @@ class CostlyUpdateLimiterTest {
         limiter.recordCost(COSTLY, Duration.ofSeconds(2).toNanos());
         assertThat(tryAcquire(COSTLY)).isNull();
 
-        nowNanos.addAndGet(Duration.ofSeconds(1).toNanos());
+        nowNanos.addAndGet(Duration.ofSeconds(2).toNanos());
         limiter.recordCost(COSTLY, Duration.ofSeconds(2).toNanos());
         nowNanos.addAndGet(Duration.ofSeconds(1).toNanos());
         limiter.recordCost(COSTLY, Duration.ofSeconds(2).toNanos());
@@ -171,6 +172,33 @@ class CostlyUpdateLimiterTest {
         assertThat(roundCount).hasValue(3);
     }
 
+    /** Each costly waiter is passed once and gives up, and a cheaper update is then granted as the oldest waiter. */
+    @Test
+    void grantsAStatementWhoseEarlierWaitersWerePassed() {
+        limiter.recordCost(COSTLY, Duration.ofMillis(100).toNanos());
+        assertThat(tryAcquire(COSTLY)).isNotNull();
+        limiter.recordCost(OTHER, Duration.ofMillis(50).toNanos());
+        Queue<Permit> running = new ArrayDeque<>();
+        running.add(tryAcquire(OTHER));
+        running.add(tryAcquire(OTHER));
+        Runnable replaceCheaperUpdate = () -> tryAcquireDuring(OTHER, () -> limiter.releasePermit(running.remove()))
+                .ifPresent(running::add);
+
+        for (int count = 0; count < 2; count++) {
+            assertThat(tryAcquireDuring(COSTLY, replaceCheaperUpdate)).isEmpty();
+            replaceCheaperUpdate.run();
+        }
+        assertThat(tryAcquireDuring(COSTLY, replaceCheaperUpdate)).isPresent();
+    }
+
+    @Test
+    void keepsAHighCostForLongerThanOneExecutionTakes() {
+        occupyCores(limiter);
+        nowNanos.addAndGet(Duration.ofSeconds(2).toNanos());
+
+        assertThat(tryAcquire(COSTLY)).isNull();
+    }
+
     /** Cheaper updates keep the second core busy until just after the timeout, and have no backlog. */
     @Test
     void waitsBeyondTheTimeoutWhileTheQueueDrains() {
@@ -209,6 +237,21 @@ class CostlyUpdateLimiterTest {
         target.recordCost(COSTLY, Duration.ofMillis(300).toNanos());
         assertThat(target.acquirePermit(COSTLY, 0, () -> {})).isNotNull();
         return target.acquirePermit(COSTLY, 0, () -> {});
+    }
+
+    /** Waits for a permit while action runs, and gives up if it has none by then. */
+    private Optional<Permit> tryAcquireDuring(int statementHash, Runnable action) {
+        AtomicInteger checkCount = new AtomicInteger();
+        try {
+            return Optional.ofNullable(limiter.acquirePermit(statementHash, TIMEOUT_NANOS, () -> {
+                if (checkCount.incrementAndGet() > 1) {
+                    throw new CancellationException();
+                }
+                action.run();
+            }));
+        } catch (CancellationException _) {
+            return Optional.empty();
+        }
     }
 
     private Permit tryAcquire(int statementHash) {
