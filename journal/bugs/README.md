@@ -13,7 +13,6 @@
 - [A former owner's grants and a captured call survive an upgrade from 0.2.0](damage-of-release-0-2-0-survives-upgrade.md)
 - [A holder that idles or is cut off loses its row locks](idle-holder-loses-row-locks.md)
 - [A long query builds a hash table that does not pay](long-query-builds-costly-hash-table.md)
-- [A migration that exceeds a replica's heap ends it at each start](migration-exhausts-small-replica.md)
 - [A new job aborts a worker whose SKIP LOCKED batch is short](new-job-aborts-short-batch.md)
 - [A relative update aborts if it calls a function outside the replayable subset](relative-update-outside-replay-aborts.md)
 - [A relative update fails beside a row lock](relative-update-fails-beside-row-lock.md)
@@ -27,6 +26,7 @@
 - [A text request id commits again after its retention](expired-request-id-commits-again.md)
 - [A trigger from a dump or an earlier release has no author](restored-trigger-has-no-author.md)
 - [A view of 0.3.0 has lost the table of a star](earlier-view-loses-star-qualifier.md)
+- [A waiter keeps the exclusion key of a holder that has rolled back](waiter-keeps-exclusion-key.md)
 - [After a burst, one or two sites refuse all of its excess](few-sites-refuse-a-burst.md)
 - [After a failover, a client's first commit waits for the full lease of its dead site](failover-waits-for-full-lease.md)
 - [An outdated unique index stalls the writers of a large table](outdated-unique-index-stalls-writers.md)
@@ -40,7 +40,6 @@
 - [The key of a current site or replica is trusted fully](members-key-is-trusted-fully.md)
 - [The routes of a long chain form slowly](long-chain-forms-slowly.md)
 - [to_char of a float has other digits than in PostgreSQL](to-char-of-float-has-other-digits.md)
-- [Transactions wait for each other's memory](transactions-wait-for-each-others-memory.md)
 - [Two kinds of view do not restore from a dump](printed-view-is-refused.md)
 - [Without a majority, a backup needs an option, and a scheduled one fails](backup-without-majority-needs-option.md)
 
@@ -97,6 +96,7 @@
 - [A backup after a second forced recovery was not rolled forward from a shared archive](backup-after-second-forced-recovery.md)
 - [A backup of a site with a slow clock was accepted for an earlier target](slow-clock-backup-hides-earlier-target.md)
 - [A backup of a site without rows verified](backup-of-empty-site-verifies.md)
+- [A backup volume that hung in fsync blocked a cancellation, a stop and a rejoin](interrupt-waits-for-hung-backup-volume.md)
 - [A backward clock step stops the cluster](backward-clock-step-stops-cluster.md)
 - [A batch of updates with long IN lists never committed](filtered-updates-never-commit.md)
 - [A BEGIN ATOMIC body assigned the wrong column after a rename](body-assigns-wrong-column-after-rename.md)
@@ -233,6 +233,7 @@
 - [A migration of 60 tables never committed](migration-of-many-tables-never-commits.md)
 - [A migration that added and filled two columns stopped a subscriber](backfill-migration-stops-subscriber.md)
 - [A migration that dropped or replaced a unique index stopped a subscriber](replaced-index-stops-subscriber.md)
+- [A migration that exceeded a member's heap ended it at each start](migration-exhausts-small-replica.md)
 - [A migration that rewrote and indexed a small table never committed beside a writer](small-table-migration-aborts-beside-writer.md)
 - [A migration was sent with a mixture of schemas that stopped every subscriber](former-name-mixes-stream-schemas.md)
 - [A migration whose site pauses gets an error about an advisory lock](lost-table-lock-names-advisory-lock.md)
@@ -241,6 +242,7 @@
 - [A name in a parameter escapes certification before the first write](name-parameter-escapes-certification.md)
 - [A name that was received as a regclass value was not certified](received-object-name-is-not-certified.md)
 - [A new built-in function captured a call in an indexed routine](new-builtin-captures-indexed-call.md)
+- [A new CHECK with a cast to interval accepted a violating concurrent row](new-check-uses-other-interval-style.md)
 - [A new column captured a BEGIN ATOMIC body's parameter](new-column-captures-body-parameter.md)
 - [A new column with a literal that depends on the session did not stop the stream](session-dependent-literal-does-not-stop.md)
 - [A new deferrable or exclusion key has two holders](deferrable-key-has-two-holders.md)
@@ -252,6 +254,7 @@
 - [A partition could drop its inherited generation expression](partition-drops-inherited-expression.md)
 - [A password in a routine's body was stored in plaintext](routine-body-stores-password.md)
 - [A password that an EXECUTE assembled from constants was stored](split-password-is-stored.md)
+- [A password verifier replaced a constant of another command](password-verifier-replaces-other-constant.md)
 - [A peer with slow links and a longer log blocks the resumption after an outage](slow-peer-blocks-resumption.md)
 - [A peer's damaged log record blocks a rejoin](damaged-log-record-blocks-rejoin.md)
 - [A pipeline skipped sequence values](pipeline-skips-sequence-values.md)
@@ -300,6 +303,7 @@
 - [A repeated setval got 40003 without a fault](repeated-setval-gets-40003.md)
 - [A replay over deleted rows stalls all sites](replay-over-deleted-rows-stalls-all-sites.md)
 - [A replay through nested views ended all sites, also after a restart](replay-overflows-apply-stack.md)
+- [A replay uses a role that its user has lost](replay-uses-a-lost-role.md)
 - [A replay's outcome depended on the plan cache](search-path-plan-cache-diverges-replay.md)
 - [A replayed locking portal was not serializable](replayed-portal-is-not-serializable.md)
 - [A replayed result was formatted with later settings](replayed-result-uses-later-settings.md)
@@ -313,6 +317,7 @@
 - [A replica that had missed a second forced recovery deleted the commits of the first](replica-misses-second-recovery.md)
 - [A replica that is ahead of a forced recovery hangs](replica-ahead-after-recovery.md)
 - [A replica that is removed during its copy still receives all rows](removed-replica-keeps-copying.md)
+- [A replica that missed a recovery, an addition and a removal trusted the dropped sites](reverted-change-keeps-dropped-sites-trusted.md)
 - [A replica that was ahead of a second forced recovery served nobody](replica-ahead-of-second-recovery-stalls.md)
 - [A replica with a full disk stayed ready](full-replica-stays-ready.md)
 - [A replica without its store dialed only the sites of its settings](replica-forgets-sites.md)
@@ -329,6 +334,7 @@
 - [A restore left the tables of an ordinary owner empty](dump-restore-loses-rows-of-ordinary-owner.md)
 - [A restore refused a trigger on a table with a generated column](upgraded-trigger-is-not-restored.md)
 - [A restore refused an overload that followed its caller](restore-refuses-overload-after-body.md)
+- [A restore refused right clocks while a standby was down](restore-takes-long-link-for-wrong-clock.md)
 - [A restore refuses an overload if another one precedes its caller](restore-refuses-overload-around-body.md)
 - [A restored body called a built-in function in place of the user's](restored-body-calls-built-in-function.md)
 - [A restored cluster repeated stream positions](restore-reuses-stream-positions.md)
@@ -385,6 +391,7 @@
 - [A site three links from the sequencer counts as cut off](site-three-links-away.md)
 - [A site with a smaller heap crashed at every start](smaller-heap-crash-loop.md)
 - [A site with another output of a build went unnoticed](build-output-is-outside-digest.md)
+- [A site with slow fsyncs lost its lease when the sequencer gave its vote to a standby](takeover-of-sequencer-stalls-slow-disk.md)
 - [A SKIP LOCKED query leaked its row lock](skip-locked-restart-leaks-row-lock.md)
 - [A skipped entry left a gap in an archive that was behind](skipped-entry-leaves-archive-gap.md)
 - [A slot that was created again after recover-majority skipped commits](recreated-slot-skips-commits.md)
@@ -442,6 +449,7 @@
 - [A unique index of 0.1.0 on AT TIME ZONE 'MSK' accepted a duplicate](unique-msk-index-accepts-duplicate.md)
 - [A value that was drawn after `setval` repeats after a crash](sequence-value-repeats-after-crash.md)
 - [A value that was drawn after `setval` repeats if another session alters the sequence](altered-sequence-repeats-undone-value.md)
+- [A view hid a substituted table from the guard of referential actions](view-hides-substituted-table.md)
 - [A view of 0.1.0 failed after the upgrade](upgrade-breaks-star-view.md)
 - [A view of 0.1.0 that groups by a primary key was not restored](upgraded-grouping-view-is-not-restored.md)
 - [A view of a whole row depended on every column](rows-whole-row-view-after-column-change.md)
@@ -462,7 +470,9 @@
 - [After 40003, a statement's name had an unacknowledged text](retracted-deallocate-keeps-new-text.md)
 - [After 40003, psycopg's prepared statement was missing](retracted-parse-breaks-connection.md)
 - [After a change of `application_name`, a read lacked that client's commit](application-name-change-misses-own-commit.md)
+- [After a forced recovery, the survivor committed a replica's transactions of the lost history](replica-resubmits-commit-of-lost-history.md)
 - [After a full disk, a site stayed `disk_failed`](site-never-resumes-after-full-disk.md)
+- [After a function had reset the role, another tenant got OD001 with the result](function-resets-role-of-request.md)
 - [After a partial replay, `ctid` named another row](partial-replay-keeps-old-ctid.md)
 - [After a repeated join, a selected key did not identify its escrow row](repeated-join-misattributes-escrow-read.md)
 - [After a self-join, an escrow read counts for the wrong row](self-join-misattributes-escrow-read.md)
@@ -516,6 +526,7 @@
 - [An index on a cast made its column NULL](rows-index-on-identity-cast.md)
 - [An index on a function keeps the keys that an earlier release computed wrongly](other-corrections-outdate-function-index.md)
 - [An index on text::interval missed rows](interval-cast-counts-as-immutable.md)
+- [An index that reached a changed call through a view was not rebuilt](index-through-view-is-not-rebuilt.md)
 - [An intermediate NULL in a new column stopped a subscriber](migration-order-stops-subscriber.md)
 - [An interrupted restore stops the majority](interrupted-restore-stops-majority.md)
 - [An offline backup lacked acknowledged commits, or had an aborted transaction](offline-backup-is-unproven.md)
@@ -538,6 +549,7 @@
 - [asyncpg's `fetchval()` aborted on a hot row](fetchval-aborts-on-hot-row.md)
 - [ATTACH PARTITION committed beside a new partition for its rows, and a restarted site diverged](attach-ignores-new-partition-of-ancestor.md)
 - [Behind HAProxy, cancel requests were lost after a site had returned](cancel-is-lost-after-failback.md)
+- [Below the disk's reserve, a routine could not drop a trigger or a policy](routine-cannot-drop-trigger-below-reserve.md)
 - [Below the disk's reserve, a routine could not drop a view or cascade to SET NULL](routine-delete-fails-below-reserve.md)
 - [Beside a dead voter, updates filled a needed disk and stopped the order](absent-voter-counts-as-free-disk.md)
 - [Beside a dropped table, a subscriber filled the wrong column](unrelated-drop-fills-wrong-column.md)
@@ -548,6 +560,8 @@
 - [CASCADE failed on a table that is partitioned by an enum](cascade-fails-on-enum-partition-key.md)
 - [Catalog counts and dependencies include the member of an unfinished schema change](catalog-counts-include-unfinished-member.md)
 - [Certification scanned large rows again](certification-of-large-rows-stalls-all-sites.md)
+- [Cheap calls of a statement disabled the limit on its costly calls](cheap-calls-disable-costly-update-limit.md)
+- [Cheap statements starved a costly one, whose calls then all started at once](cheap-statements-starve-costly-one.md)
 - [Chunks on links under 1 Mbit/s end leases](chunks-on-slow-links-end-leases.md)
 - [Colliding array hashes exceeded the replay budget](replay-hash-collisions.md)
 - [COMMIT on an expired snapshot reported an unknown outcome](expired-snapshot-commit-reports-unknown-outcome.md)
@@ -599,9 +613,11 @@
 - [Four more migrations stopped a subscriber with a duplicate key](net-change-order-stops-subscriber.md)
 - [GROUP BY with any aggregate of wide values ended a site](groups-retain-their-last-argument.md)
 - [GROUP BY with min or max of wide values ended a site](extremes-of-wide-values-exhaust-heap.md)
+- [GROUP BY with sums of very wide numbers ended a site](sums-of-wide-numerics-exhaust-heap.md)
 - [Harmless DDL stopped the stream](harmless-ddl-stops-stream.md)
 - [Held results were sent before 40003, although replay replaced them](unknown-outcome-returns-superseded-rows.md)
 - [In strict mode, a conflict was reported as a cut-off site](strict-mode-conflict-reports-cut-off.md)
+- [In timestamp order, a short pause of the sequencer expels healthy sites](paused-sequencer-expels-healthy-sites.md)
 - [INSERT ... SELECT evaluated in the wrong order](rows-insert-select-evaluation-order.md)
 - [Invalid times and intervals had a value](invalid-time-input-accepted.md)
 - [keep-store started a site without its last commits](kept-store-lacks-last-commits.md)
@@ -637,6 +653,7 @@
 - [Omitting a generated key column stopped every subscriber](omitted-generated-key-stops-subscriber.md)
 - [ON CONFLICT updated a row that its own trigger had changed](upsert-updates-row-of-own-trigger.md)
 - [On slightly slow links, clients queue and nothing is refused](late-refusals-on-slow-links.md)
+- [One call that slept for a second disabled the limit for all calls of its statement](one-long-call-disables-costly-update-limit.md)
 - [One client could use up the advisory locks or the pending logins](shared-limits-lock-others-out.md)
 - [One conflict halted a cluster that was restored from a backup of 0.1.0](restored-old-backup-halts-sites.md)
 - [One failed fsync of the MANIFEST left a store that could not be opened](failed-manifest-fsync-destroys-store.md)
@@ -745,6 +762,7 @@
 - [Three invalid statements gave a misleading result](invalid-statements-accepted.md)
 - [to_char printed a wrong year for Y,YYY](to-char-year-with-comma.md)
 - [Transactions of 240 MB ended the leases](concurrent-large-transactions-stall-sales.md)
+- [Transactions waited for each other's memory](transactions-wait-for-each-others-memory.md)
 - [Transient read errors quarantine all stores](transient-read-errors-quarantine-all-sites.md)
 - [TRUNCATE needed the privilege on each partition](truncate-needs-privilege-on-partitions.md)
 - [Two archives did not fill each other's damage](archives-do-not-fill-each-other.md)
@@ -760,6 +778,7 @@
 - [Unique arrays with similar texts stopped a subscriber](similar-arrays-stop-subscriber.md)
 - [Unrelated DDL aborted a catalog reader after a locking portal](locking-portal-prevents-reexecution.md)
 - [Unrelated DDL aborted the commit of Flyway's history row](schema-change-overtakes-history-row.md)
+- [Unused turns delayed a schema change for up to 7.6 s](unused-turns-delay-schema-changes.md)
 - [Updates of wide published rows ended a site with a small heap](published-wide-rows-exhaust-small-heap.md)
 - [USING could not read a column that its statement drops](error-alter-table-subcommand-order.md)
 - [While a rewrite waited for one partition, it aborted the writes of the others](waiting-rewrite-aborts-holder.md)
