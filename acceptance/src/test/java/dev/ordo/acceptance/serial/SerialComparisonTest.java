@@ -100,9 +100,11 @@ class SerialComparisonTest {
             TestCluster sites, long seed, CommitOrder order, boolean hasTinyThresholds) throws Exception {
         var random = new SplittableRandom(seed);
         var runs = new ArrayList<SchemaRun>();
+        // The roles of a schema are global to PostgreSQL, which the test classes share.
+        String prefix = hasTinyThresholds ? "tiny" : "seed";
         for (int index = 0; index < SCHEMA_COUNT; index++) {
             runs.add(new SchemaRun(
-                    sites, "seed_%d_%d".formatted(seed, index), order, random.split(), hasTinyThresholds));
+                    sites, "%s_%d_%d".formatted(prefix, seed, index), order, random.split(), hasTinyThresholds));
             runs.getLast().createSchema();
         }
         for (int site : sites.getCluster().getNodeIds()) {
