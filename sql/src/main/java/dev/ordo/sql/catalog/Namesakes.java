@@ -32,7 +32,7 @@ public final class Namesakes {
                 catalog,
                 table,
                 () -> ReachableRoutines.listForTable(table, catalog).stream()
-                        .flatMap(routine -> ReachableRoutines.listPossibleNames(routine).stream())
+                        .flatMap(routine -> ReachableRoutines.listSearchedNames(routine, catalog).stream())
                         .collect(Collectors.toSet()));
     }
 

@@ -34,6 +34,9 @@ public final class ReachableRoutines {
     /** Matches after each quote, since one in a string or a comment may have no partner. */
     private static final Pattern QUOTED_NAME = Pattern.compile("\"(?=([^\"]{1,63})\")");
 
+    private static final Pattern QUALIFIED_WORD =
+            Pattern.compile("(" + WORD.pattern() + ")(\\." + WORD.pattern() + ")?");
+
     private ReachableRoutines() {}
 
     /** Returns the routines that the expressions of index can run. Release 0.4.0 follows no view. */
@@ -54,7 +57,28 @@ public final class ReachableRoutines {
 
     /** Returns the routines that a statement on table can run, also through views and through the triggers and expressions of other tables. */
     static List<Routine> listForTable(Table table, Catalog catalog) {
-        return listForTable(table, createNameSearch(() -> catalog.getObjects(Relation.class), catalog), catalog);
+        Function<Routine, List<SchemaObject>> namedObjects =
+                createNameSearch(() -> catalog.getObjects(Relation.class), catalog);
+        return listForTable(
+                table, routine -> addTruncatedTables(routine, namedObjects.apply(routine), catalog), catalog);
+    }
+
+    /** Returns namedObjects and the tables that a TRUNCATE CASCADE of them in routine can empty. It follows foreign keys with any action. */
+    private static List<SchemaObject> addTruncatedTables(
+            Routine routine, List<SchemaObject> namedObjects, Catalog catalog) {
+        if (!listWords(routine.body()).containsAll(List.of("truncate", "cascade"))) {
+            return namedObjects;
+        }
+        List<SchemaObject> tables = listFrom(
+                namedObjects,
+                Table.class::isInstance,
+                object -> Stream.<SchemaObject>concat(
+                                Partitions.listChildren(catalog, (Table) object).stream(),
+                                Partitions.listReferencingKeys(catalog, (Table) object).stream()
+                                        .map(key -> catalog.getTable(key.tableOid())))
+                        .toList(),
+                catalog);
+        return Stream.concat(namedObjects.stream(), tables.stream()).toList();
     }
 
     /** Returns whether {@link #listForTable} finds any routine. It reads no quoted body. */
@@ -156,8 +180,29 @@ public final class ReachableRoutines {
 
     /** Returns all names that the body of routine can have as identifiers. */
     public static Set<String> listPossibleNames(Routine routine) {
+        return listNames(routine, routine.body());
+    }
+
+    /**
+     * Returns the names that the body of routine may resolve through a search path. It omits only a word that directly follows the name of
+     * a schema and a dot, and none if the body can build a statement from strings.
+     */
+    static Set<String> listSearchedNames(Routine routine, Catalog catalog) {
+        if (listWords(routine.body()).contains("execute")) {
+            return listPossibleNames(routine);
+        }
+        return listNames(
+                routine,
+                QUALIFIED_WORD
+                        .matcher(routine.body())
+                        .replaceAll(
+                                name -> catalog.findSchema(Ascii.toLowerCase(name.group(1))) != null ? "$1" : "$0"));
+    }
+
+    /** Returns the words of text, and the quoted names in the body of routine. */
+    private static Set<String> listNames(Routine routine, String text) {
         return Stream.concat(
-                        WORD.matcher(routine.body())
+                        WORD.matcher(text)
                                 .results()
                                 .flatMap(word -> Stream.of(word.group(), Ascii.toLowerCase(word.group()))),
                         QUOTED_NAME.matcher(routine.body()).results().map(name -> name.group(1)))

@@ -158,7 +158,8 @@ class CodeAuthorsTest {
                 "PERFORM public.read_terms()",
                 "INSERT INTO public.refunds DEFAULT VALUES",
                 "INSERT INTO public.events VALUES (1)",
-                "DELETE FROM public.seats"
+                "DELETE FROM public.seats",
+                "TRUNCATE public.wagons CASCADE"
             })
     void referentialActionFindsANamesakeBehindARelation(String statement) {
         database.executeScript("""
@@ -180,6 +181,11 @@ class CodeAuthorsTest {
                 INSERT INTO holds VALUES (1);
                 CREATE TRIGGER log_refund BEFORE DELETE ON holds FOR EACH ROW EXECUTE FUNCTION log_refund();
                 GRANT ALL ON terms, "Current terms", refunds, events, seats TO app;
+                CREATE TABLE wagons (id int PRIMARY KEY);
+                CREATE TABLE cabins (id int PRIMARY KEY, wagon int REFERENCES wagons);
+                CREATE TABLE berths (cabin int REFERENCES cabins ON DELETE RESTRICT);
+                CREATE TRIGGER log_refund BEFORE TRUNCATE ON berths EXECUTE FUNCTION log_refund();
+                GRANT ALL ON wagons, cabins, berths TO app;
                 CREATE TABLE bookings (trip int REFERENCES trips ON DELETE CASCADE);
                 INSERT INTO bookings VALUES (1);
                 CREATE FUNCTION cancel() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN %s; RETURN OLD; END $$;
@@ -190,6 +196,81 @@ class CodeAuthorsTest {
 
         database.execute("SET search_path = own, public");
         assertThat(getError("DELETE FROM trips")).hasMessage("role=app");
+    }
+
+    /** Returns the error of a cascade whose trigger runs statement and reports its role, under a path that selects the table rates of app. */
+    private SqlException getErrorBesideNamesake(String statement) {
+        database.executeScript("""
+                CREATE SCHEMA own AUTHORIZATION app;
+                CREATE TABLE rates (amount int);
+                CREATE TABLE customers (id int);
+                GRANT ALL ON rates, customers TO app;
+                CREATE FUNCTION read_rates() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN PERFORM FROM rates; RETURN NEW; END $$;
+                CREATE TRIGGER read_rates AFTER UPDATE ON customers FOR EACH ROW EXECUTE FUNCTION read_rates();
+                CREATE TABLE bookings (trip int REFERENCES trips ON DELETE CASCADE);
+                INSERT INTO bookings VALUES (1);
+                CREATE FUNCTION cancel() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN %s; RAISE 'role=%%', current_user; END $$;
+                CREATE TRIGGER cancel BEFORE DELETE ON bookings FOR EACH ROW EXECUTE FUNCTION cancel();
+                SET role = app;
+                CREATE TABLE own.rates (amount int);
+                SET search_path = own, public""".formatted(statement));
+        return getError("DELETE FROM trips");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"PERFORM FROM public.rates", "PERFORM PUBLIC.Rates.amount FROM Public.RATES"})
+    void qualifiedNameHasNoSubstitute(String statement) {
+        assertThat(getErrorBesideNamesake(statement)).hasMessage("role=ordo");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "PERFORM FROM public.rates AS first, rates",
+                "PERFORM public.amount FROM rates AS public",
+                "PERFORM FROM -- in public.\n rates",
+                "PERFORM FROM /* public.*/rates",
+                "EXECUTE 'SELECT FROM ' || split_part('public.rates', '.', 2)"
+            })
+    void qualifiedNameDoesNotHideAnUnqualifiedUse(String statement) {
+        assertThat(getErrorBesideNamesake(statement)).hasMessage("role=app");
+    }
+
+    @Test
+    void triggerOfATableThatIsOnlyReadDoesNotChangeTheRoleOfAnAction() {
+        SqlException error = getErrorBesideNamesake("PERFORM FROM public.customers");
+        ExpectedFailure.assertStillFails("role=app", () -> assertThat(error).hasMessage("role=ordo"));
+    }
+
+    @Test
+    void cascadesExamineEachRoutineOnlyAFewTimesUnderAPathWithANamesake() {
+        int childCount = 20;
+        database.execute("CREATE SCHEMA own AUTHORIZATION app");
+        for (int index = 0; index < childCount; index++) {
+            database.executeScript("""
+                    CREATE TABLE child_%1$d (trip int REFERENCES trips ON DELETE CASCADE);
+                    CREATE FUNCTION check_%1$d() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN PERFORM FROM trips; RETURN OLD; END $$;
+                    CREATE TRIGGER check_trip BEFORE DELETE ON child_%1$d FOR EACH ROW EXECUTE FUNCTION check_%1$d()""".formatted(index));
+        }
+        database.executeScript("SET role = app; CREATE TABLE own.trips (id int)");
+        Catalog catalog = new CatalogStore(List.of()).load(database.getTransaction());
+        List<Routine> examinedRoutines = new ArrayList<>();
+        for (int index = 0; index < childCount; index++) {
+            Table child = (Table) catalog.getRelation(new QualifiedName("public", "child_" + index), List.of());
+            // Each ForeignKeyLink has its own Namesakes, which runs this traversal.
+            Namesakes namesakes = new Namesakes(catalog, child, () -> {
+                examinedRoutines.addAll(ReachableRoutines.listForTable(child, catalog));
+                return Set.of();
+            });
+            assertThat(namesakes.findSubstitute(List.of("own", "public"), catalog.getRole("ordo")))
+                    .isNull();
+        }
+
+        ExpectedFailure.assertStillFails(
+                "examined routines",
+                () -> assertThat(examinedRoutines.size())
+                        .as("examined routines")
+                        .isLessThanOrEqualTo(4 * childCount));
     }
 
     /** Each of the cascades to the children of one parent would otherwise examine the code of all of them. */
