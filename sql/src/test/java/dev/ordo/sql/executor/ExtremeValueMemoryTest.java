@@ -45,6 +45,19 @@ class ExtremeValueMemoryTest {
         assertThat(database.query(query)).containsExactly("2000");
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"max(repeat('x', 4000))", "sum(1e8000)", "array_agg(repeat('x', 2000))"})
+    void movingFrameIsChargedOnlyForItsCurrentState(String call) {
+        TestDatabase database = new TestDatabase();
+        database.setMemoryLimit(3 << 20);
+        database.setSpillSpace(new InMemorySpillSpace(1 << 18));
+        String query = """
+                SELECT count(value) FROM (
+                  SELECT %s OVER (ORDER BY n ROWS 1 PRECEDING) AS value FROM generate_series(1, 2000) n) frames""".formatted(call);
+
+        assertThat(database.query(query)).containsExactly("2000");
+    }
+
     /** The arguments together exceed the heap. */
     @Test
     void groupDoesNotRetainItsLastArgument() {

@@ -81,6 +81,9 @@ final class WindowPartition {
                 continue;
             }
             if (start != stateStart || end < stateEnd) {
+                if (!frame.execution.getCatalog().hasVersion5Semantics()) {
+                    memory.release();
+                }
                 state = aggregate.new State();
                 stateStart = start;
                 stateEnd = start;
