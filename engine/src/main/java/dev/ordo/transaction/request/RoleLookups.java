@@ -6,6 +6,7 @@ import dev.ordo.sql.catalog.Relation;
 import dev.ordo.sql.catalog.SystemRelation;
 import dev.ordo.sql.catalog.Table;
 import dev.ordo.statemachine.request.StoredResult;
+import dev.ordo.transaction.participant.TransactionParticipant;
 import dev.ordo.transaction.record.RecordingTransaction;
 import java.util.Collection;
 import java.util.HashSet;
@@ -31,6 +32,22 @@ final class RoleLookups {
 
     private record FormerRole(String name, List<Integer> earlierOids, int finalWriteCount) {}
 
+    /** Belongs to one execution, since the rollback of a failed re-execution leaves the writes of the first. */
+    private static final class WriteRollbacks implements TransactionParticipant {
+        /** Whether all writes have been undone since the first writer was recorded. */
+        boolean hasUndoneAll;
+
+        @Override
+        public void rollbackWrites(int writeCount) {
+            hasUndoneAll |= writeCount == 0;
+        }
+    }
+
+    private static WriteRollbacks getRollbacks(RecordingTransaction execution) {
+        WriteRollbacks known = execution.participants.find(WriteRollbacks.class);
+        return known != null ? known : execution.participants.add(new WriteRollbacks());
+    }
+
     RoleLookups(String roleName) {
         this.roleName = roleName;
     }
@@ -45,7 +62,9 @@ final class RoleLookups {
     /** Call it before execution uses further objects as currentRoleName. */
     void recordRole(String currentRoleName, RecordingTransaction execution) {
         if (!currentRoleName.equals(roleName)) {
-            if (earlierWriteCount == 0 && execution.getWriteCount() > 0) {
+            WriteRollbacks rollbacks = getRollbacks(execution);
+            if ((earlierWriteCount == 0 || rollbacks.hasUndoneAll) && execution.getWriteCount() > 0) {
+                rollbacks.hasUndoneAll = false;
                 firstWriter = new FormerRole(roleName, earlierOids, execution.getWriteCount());
             } else if (firstWriter != null
                     && firstWriter.name().equals(roleName)
@@ -61,7 +80,10 @@ final class RoleLookups {
     /** Returns the role that has made all writes of execution, if another has been recorded since; otherwise null. */
     @Nullable
     String findFormerWriter(RecordingTransaction execution) {
-        return firstWriter != null && firstWriter.finalWriteCount() == execution.getWriteCount()
+        WriteRollbacks rollbacks = execution.participants.find(WriteRollbacks.class);
+        return firstWriter != null
+                        && firstWriter.finalWriteCount() == execution.getWriteCount()
+                        && (rollbacks == null || !rollbacks.hasUndoneAll)
                 ? firstWriter.name()
                 : null;
     }

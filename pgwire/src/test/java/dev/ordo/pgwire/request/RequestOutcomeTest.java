@@ -248,6 +248,29 @@ class RequestOutcomeTest extends ServerFixture {
         assertThat(client.lastReport.get('D')).isEqualTo(expectedDetail);
     }
 
+    @ParameterizedTest
+    @CsvSource({"none, E:OD001", "south, E:42501"})
+    void undoneWriteDoesNotGiveTheIdToItsRole(String writerName, String expectedErrorOfNorth) throws IOException {
+        createTenants();
+        client.queryRows("""
+                CREATE FUNCTION book_as(role_name text) RETURNS text LANGUAGE plpgsql AS $$ BEGIN
+                  PERFORM set_config('role', role_name, true);
+                  INSERT INTO bookings (passenger) VALUES ('Ada');
+                  PERFORM set_config('role', 'none', true);
+                  RETURN 'Ada';
+                END $$""");
+        String request = "ROLLBACK; BEGIN; " + SET_ID
+                + "SAVEPOINT first; SELECT book_as('north'); SELECT count(*) FROM seats; ROLLBACK TO first; "
+                + "SELECT book_as('" + writerName + "'); COMMIT";
+        assertThat(client.query(request)).contains("C:COMMIT");
+
+        assertThat(client.query("ROLLBACK; BEGIN; " + SET_ID + "SELECT book_as('" + writerName + "'); COMMIT"))
+                .contains("E:OD001");
+        assertThat(client.lastReport).containsEntry('D', "result=Ada");
+        assertThat(client.query("ROLLBACK; BEGIN; " + SET_ID + "SELECT book_as('north'); COMMIT"))
+                .contains(expectedErrorOfNorth);
+    }
+
     @Test
     void concurrentTenantThatHasResetItsRoleDoesNotGetTheOthersOutcome() throws IOException {
         createTenants();
