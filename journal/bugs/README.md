@@ -25,6 +25,7 @@
 - [A tenant whose role is read from a table gets OD001 for another's commit](late-role-gets-other-tenants-outcome.md)
 - [A text request id commits again after its retention](expired-request-id-commits-again.md)
 - [A trigger from a dump or an earlier release has no author](restored-trigger-has-no-author.md)
+- [A trigger that a cascade cannot fire makes it run as its caller](unreachable-trigger-demotes-cascade.md)
 - [A view of 0.3.0 has lost the table of a star](earlier-view-loses-star-qualifier.md)
 - [A waiter keeps the exclusion key of a holder that has rolled back](waiter-keeps-exclusion-key.md)
 - [After a burst, one or two sites refuse all of its excess](few-sites-refuse-a-burst.md)
@@ -41,6 +42,7 @@
 - [The routes of a long chain form slowly](long-chain-forms-slowly.md)
 - [to_char of a float has other digits than in PostgreSQL](to-char-of-float-has-other-digits.md)
 - [Two kinds of view do not restore from a dump](printed-view-is-refused.md)
+- [Under a path with a namesake, a cascade takes quadratic time in the tables with triggers](cascade-traversal-is-quadratic.md)
 - [Without a majority, a backup needs an option, and a scheduled one fails](backup-without-majority-needs-option.md)
 
 ## Stated limits
@@ -239,6 +241,7 @@
 - [A migration whose site pauses gets an error about an advisory lock](lost-table-lock-names-advisory-lock.md)
 - [A migration with a new owner or schema failed internally](migration-with-new-owner-fails.md)
 - [A migration's unreplayable expression conflicts with every writer](migration-check-aborts-beside-writer.md)
+- [A moving window frame kept the memory charge of each discarded state](moving-frame-keeps-memory-charges.md)
 - [A name in a parameter escapes certification before the first write](name-parameter-escapes-certification.md)
 - [A name that was received as a regclass value was not certified](received-object-name-is-not-certified.md)
 - [A new built-in function captured a call in an indexed routine](new-builtin-captures-indexed-call.md)
@@ -270,6 +273,7 @@
 - [A procedure's ROLLBACK was committed after a conflict](repeated-procedure-commits-rollback.md)
 - [A procedure's variables kept an enum's former labels](procedure-keeps-enum-labels.md)
 - [A published table took an unpublished one's name without a stop](unpublished-name-reuse-does-not-stop.md)
+- [A qualified name made a cascade run as its caller](qualified-name-demotes-cascade.md)
 - [A quoted path in ordo.conf was taken as a relative one](quoted-archive-directory-is-relative.md)
 - [A raised failure timeout blocks the rejoin](raised-failure-timeout-blocks-rejoin.md)
 - [A RANGE frame on `time` wrapped at midnight](range-frame-wraps-at-midnight.md)
@@ -538,6 +542,7 @@
 - [An outvoted site served its wrong rows while its disk was full](outvoted-site-serves-on-full-disk.md)
 - [An overloaded site refused the holder of an advisory lock](overload-refuses-advisory-holder.md)
 - [An oversized row in a build ended all sites, also after a restart](oversized-row-in-build-halts-cluster.md)
+- [An undone write gave a request id to its role](undone-write-gives-request-id-to-role.md)
 - [An unprepared query failed beside ADD COLUMN](unprepared-query-fails-beside-add-column.md)
 - [An unreadable first sector is never repaired](unreadable-first-sector-never-repaired.md)
 - [An unreadable sector is never repaired](unreadable-sector-never-repaired.md)
@@ -764,6 +769,7 @@
 - [Transactions of 240 MB ended the leases](concurrent-large-transactions-stall-sales.md)
 - [Transactions waited for each other's memory](transactions-wait-for-each-others-memory.md)
 - [Transient read errors quarantine all stores](transient-read-errors-quarantine-all-sites.md)
+- [TRUNCATE CASCADE hid a substituted table from the guard of referential actions](truncate-cascade-hides-substituted-table.md)
 - [TRUNCATE needed the privilege on each partition](truncate-needs-privilege-on-partitions.md)
 - [Two archives did not fill each other's damage](archives-do-not-fill-each-other.md)
 - [Two corrections changed the results of functions that an index had stored](corrected-function-outdates-its-index.md)

@@ -240,3 +240,5 @@ A model that wrote none of these changes read each one that removes or alters a 
 | `CancelForwarderTest`, `UpstreamLinkTest`, `ReplicaTransferTest`, `ReplicaTrustTest`, `StateTransferTest`, `SiteMemoryTest`, `PointInTimeRecoveryTest`, `PublicationChangeTest`, `RandomFaults` | Changed signatures and fixtures, and more cases | As strict, with the same assertions, limits and seeds |
 
 The reviewer wrote 9848bde4, and the new cases of `TimestampOrderTest`, `ExtremeValueMemoryTest.groupsOfWideSumsSpillOrFail` and two of `CostlyUpdateLimiterTest`. These only add checks, and had no other review.
+
+From b37db988 to c3740ce4, read by a non-author: 9848bde4 only narrows the exemption of 2a90d37d. In `CostlyUpdateLimiterTest`, a new case advances its clock by 2 s instead of 1 s, since a high cost now lasts longer, which another case asserts.

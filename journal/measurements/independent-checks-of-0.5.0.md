@@ -51,3 +51,22 @@ That checker covers 181 of 211 promises at least in part. Its newer checks were 
 
 `ordo fault-test --sites 9 --standbys 1 --replicas 1 --consumers 1 --rate 500 --random 30 --seed 20270111` passed all checks at ae3bd46f, on the otherwise idle machine with a steal of 0.2%.
 It had 1,563,053 attempts and two takeovers. At connected sites, the longest answer took 1,729 ms, and the longest stall 1,040 ms.
+
+## The third set of tests
+
+| Part | Commit | Finds | The worst |
+| --- | --- | --- | --- |
+| Core | da82c549 | 4 | `count` of wide values in many groups ended a site |
+| Clients and connectors, with pgjdbc, HikariCP, PgBouncer, HAProxy and Debezium | da82c549 | 6 | A re-execution stored one tenant's rows as another's |
+| Operator's tools, with a rollback to 0.4.0 | da82c549 | 6 | A survivor committed a replica's transactions of a lost history |
+| Fixes of SQL, locks and re-execution | d6af23b4 | 8 | A replay ran as a revoked role |
+| Fixes of the store and of replicas | b9540418 | 5 | A hung backup volume blocked a rejoin |
+| Fixes of the stream, passwords and request ids | 2e74fc47 | 5 | A fix replaced an unrelated constant by a password verifier |
+| Fixes of admission, elections and spills | 2dd58d67 | 4 | A fix starved costly updates for 16 s |
+| Later fixes of roles and aggregates | 0ef823ae | 5 | A fix made a cascade cubic in the number of tables |
+| Later fixes of takeovers, replicas and restores | To 853c67d1 | 1 | A fix halted two small sites beside a dead one |
+
+At da82c549, a new checker recorded 42,539 attempts under 60 faults, and covered 189 of 211 promises at least in part. It found no loss, wrong answer or answer after 3 s, with a steal of at most 1%.
+Of its 11 violations, eight belong to three of the finds, two of them only probably, and three were errors of the checker. It detected 30 of 30 planted errors; its probes had none planted.
+
+The demo passed at 853c67d1.
