@@ -109,7 +109,7 @@ class SerialComparisonTest {
         }
         for (int site : sites.getCluster().getNodeIds()) {
             try (Connection connection = sites.connect(site)) {
-                Jdbc.execute(connection, "SET ordo.read_mode = strict; TABLE seed_%d_0.markers".formatted(seed));
+                Jdbc.execute(connection, "SET ordo.read_mode = strict; TABLE %s_%d_0.markers".formatted(prefix, seed));
             }
         }
         return runs;
