@@ -36,3 +36,23 @@ The same method, with a steal of at most 0.18 cores. Every run passed `ordo benc
 | p99, ms | 135.0, 135.4, 136.1 | 135.0, 134.5, 135.6 |
 
 By the medians, both loads take about 3% more CPU time, and the apply threads 10% more. The ranges of the totals overlap. On the saturated machine, reads queued longer in two of the three pairs.
+
+## With the checks of roles in replay
+
+The same method, with a steal of at most 0.13 cores. Every run passed `ordo bench check`, and no update failed.
+
+| | e16199f4 | eabc6bfb |
+| --- | --- | --- |
+| **20,000 updates/s and 200,000 reads/s** | | |
+| Cores of all sites | 17.27, 17.08, 16.52 | 17.09, 17.51, 17.23 |
+| Update p50, ms | 177, 159, 144 | 161, 162, 157 |
+| Update p99, ms | 469, 237, 205 | 337, 243, 260 |
+| Read p50, ms | 4,395, 2,443, 109 | 2,759, 4,039, 3,523 |
+| Failed reads | 271,404, 0, 0 | 69,351, 110,447, 19,548 |
+| The apply threads, µs a request | 4.2, 4.0, 4.1 | 4.5, 4.6, 4.6 |
+| **4,000 checkouts/s** | | |
+| Cores of all sites | 13.70, 12.71, 13.04 | 13.27, 13.43, 12.79 |
+| p99, ms | 135.7, 135.4, 135.7 | 135.8, 135.4, 135.3 |
+
+By the medians, the peak takes 1% more CPU time and the checkouts 2% more, with overlapping ranges. The peak saturates this machine, where over 77% of the requests queue in the generator.
+Reads failed in all three runs with the fixes, and in one without them. Their cause was not traced.
