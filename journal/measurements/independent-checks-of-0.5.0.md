@@ -70,3 +70,8 @@ At da82c549, a new checker recorded 42,539 attempts under 60 faults, and covered
 Of its 11 violations, eight belong to three of the finds, two of them only probably, and three were errors of the checker. It detected 30 of 30 planted errors; its probes had none planted.
 
 The demo passed at 853c67d1.
+
+At eabc6bfb, that checker recorded 41,807 attempts under 63 faults, on 8 cores beside other tests. It covered 191 promises, and found no violation.
+
+`ordo fault-test --sites 9 --standbys 1 --replicas 1 --consumers 1 --rate 500 --random 50 --seed 20270112` passed all checks at eabc6bfb in its only run, on the otherwise idle machine with a steal below 0.1%.
+It had 3,263,588 attempts, and three view changes with transactions in flight. At connected sites, the longest answer took 2,367 ms, and the longest stall 1,006 ms.
