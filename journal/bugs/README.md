@@ -7,6 +7,7 @@
 - [A bridge that has just restarted stalls the sites behind it](restarted-bridge.md)
 - [A cast of a float to text ignores extra_float_digits](float-cast-ignores-extra-float-digits.md)
 - [A change of an enum or a role aborts transactions that do not use it](enum-or-role-change-aborts-unrelated-transactions.md)
+- [A computed name hides a substituted table from the guard of referential actions](computed-name-hides-substituted-table.md)
 - [A computed pattern keeps a migration from committing](costly-pattern-keeps-migration-from-committing.md)
 - [A constant that a routine turns into a password is stored](constant-for-a-password-is-stored.md)
 - [A contended `setval` gets its answer after a minute](contended-setval-answers-late.md)
@@ -14,6 +15,7 @@
 - [A holder that idles or is cut off loses its row locks](idle-holder-loses-row-locks.md)
 - [A long query builds a hash table that does not pay](long-query-builds-costly-hash-table.md)
 - [A new job aborts a worker whose SKIP LOCKED batch is short](new-job-aborts-short-batch.md)
+- [A quoted or three-part qualified name makes a cascade run as its caller](quoted-qualified-name-demotes-cascade.md)
 - [A relative update aborts if it calls a function outside the replayable subset](relative-update-outside-replay-aborts.md)
 - [A relative update fails beside a row lock](relative-update-fails-beside-row-lock.md)
 - [A replica that copies from a site of 0.4.0 keeps a needless backup](replica-keeps-store-beside-earlier-donor.md)
@@ -30,9 +32,11 @@
 - [A waiter keeps the exclusion key of a holder that has rolled back](waiter-keeps-exclusion-key.md)
 - [After a burst, one or two sites refuse all of its excess](few-sites-refuse-a-burst.md)
 - [After a failover, a client's first commit waits for the full lease of its dead site](failover-waits-for-full-lease.md)
+- [After a partial rollback, a request id belongs to the login, and another tenant gets its result](partial-rollback-gives-request-id-to-login.md)
 - [An outdated unique index stalls the writers of a large table](outdated-unique-index-stalls-writers.md)
 - [An unstaged large commit delays others](unstaged-large-commit-delays-others.md)
 - [Behind PgBouncer, one client's date order ends the check of another's COPY](pgbouncer-chooses-date-order.md)
+- [Beside an overloading job, cheap updates get 53000](job-backlog-refuses-cheap-updates.md)
 - [Beyond the cores' capacity, a sales opening times out in the clients' pools](sales-opening-queues-in-pools.md)
 - [Debezium's incremental snapshot fails on a hot row](debezium-incremental-snapshot-is-empty.md)
 - [One large message on slow links ends leases](large-message-on-slow-links-ends-leases.md)
@@ -600,6 +604,7 @@
 - [DROP CONSTRAINT CASCADE failed if a foreign key referred to a partition](cascade-misses-copies-of-a-key.md)
 - [DROP TABLE of a large table stalls write-behind](drop-table-stalls-write-behind.md)
 - [Dropping a partition aborted the sales of other partitions](dropped-partition-aborts-other-sales.md)
+- [Each foreign key kept a copy of all namesakes, which exhausted the heap](cascades-copy-all-namesakes.md)
 - [Each further SKIP LOCKED scan of a statement locked another row](skip-locked-locks-unreturned-rows.md)
 - [ENABLE TRIGGER skipped a partition](enable-trigger-skips-partition.md)
 - [engine.skip_seqno could discard a commit after a power loss](skip-after-power-loss-discards-commit.md)

@@ -75,3 +75,5 @@ At eabc6bfb, that checker recorded 41,807 attempts under 63 faults, on 8 cores b
 
 `ordo fault-test --sites 9 --standbys 1 --replicas 1 --consumers 1 --rate 500 --random 50 --seed 20270112` passed all checks at eabc6bfb in its only run, on the otherwise idle machine with a steal below 0.1%.
 It had 3,263,588 attempts, and three view changes with transactions in flight. At connected sites, the longest answer took 2,367 ms, and the longest stall 1,006 ms.
+
+A last test of the fixes, at 9b2b03a5, found five bugs. The worst, a regression that exhausted the heap with 8,400 tables, is fixed; that fix had no independent test.

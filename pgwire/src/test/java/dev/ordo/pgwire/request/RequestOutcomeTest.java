@@ -1,5 +1,6 @@
 package dev.ordo.pgwire.request;
 
+import static dev.ordo.sql.ExpectedFailure.assertStillFails;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ordo.pgwire.testkit.ServerFixture;
@@ -269,6 +270,29 @@ class RequestOutcomeTest extends ServerFixture {
         assertThat(client.lastReport).containsEntry('D', "result=Ada");
         assertThat(client.query("ROLLBACK; BEGIN; " + SET_ID + "SELECT book_as('north'); COMMIT"))
                 .contains(expectedErrorOfNorth);
+    }
+
+    @Test
+    void partialRollbackKeepsTheIdWithItsWriter() throws IOException {
+        createTenants();
+        client.queryRows("""
+                CREATE FUNCTION book_as(role_name text) RETURNS text LANGUAGE plpgsql AS $$ BEGIN
+                  PERFORM set_config('role', role_name, true);
+                  INSERT INTO bookings (passenger) VALUES ('Ada');
+                  BEGIN
+                    INSERT INTO bookings (passenger) VALUES ('Bob');
+                    PERFORM set_config('role', 'none', true);
+                    PERFORM FROM seats;
+                    RAISE 'sold out';
+                  EXCEPTION WHEN raise_exception THEN END;
+                  PERFORM set_config('role', 'none', true);
+                  RETURN 'Ada';
+                END $$""");
+        String request = "BEGIN; " + SET_ID + "SELECT book_as('%s'); COMMIT";
+        assertThat(client.query(request.formatted("north"))).contains("C:COMMIT");
+        List<String> responses = client.query(request.formatted("south"));
+
+        assertStillFails("E:OD001", () -> assertThat(responses).contains("E:42501"));
     }
 
     @Test

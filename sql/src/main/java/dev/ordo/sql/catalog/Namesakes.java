@@ -1,6 +1,9 @@
 package dev.ordo.sql.catalog;
 
 import com.google.common.base.Suppliers;
+import com.google.common.cache.CacheBuilder;
+import com.google.common.cache.CacheLoader;
+import com.google.common.cache.LoadingCache;
 import com.google.common.collect.Multimaps;
 import java.util.Collection;
 import java.util.List;
@@ -9,12 +12,15 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Finds out whether a search path makes the code of table use a relation or type that may stand in for the intended one. */
 public final class Namesakes {
     private static final int MAX_CACHED_RESULT_COUNT = 1024;
+
+    /** Each foreign key has its own instance, so a copy for each would take quadratic memory. */
+    private static final LoadingCache<Catalog, Collection<Collection<SchemaObject>>> GROUPS_BY_CATALOG =
+            CacheBuilder.newBuilder().weakKeys().maximumSize(4).build(CacheLoader.from(Namesakes::groupObjects));
 
     private record Caller(List<String> searchPath, int roleOid) {}
 
@@ -31,9 +37,7 @@ public final class Namesakes {
         this(
                 catalog,
                 table,
-                () -> ReachableRoutines.listForTable(table, catalog).stream()
-                        .flatMap(routine -> ReachableRoutines.listSearchedNames(routine, catalog).stream())
-                        .collect(Collectors.toSet()));
+                () -> ReachableRoutines.listSearchedNames(ReachableRoutines.listForTable(table, catalog), catalog));
     }
 
     Namesakes(Catalog catalog, Table table, Supplier<Set<String>> names) {
@@ -83,12 +87,14 @@ public final class Namesakes {
     }
 
     /** Returns the relations and types that share a name, unless table has no code. */
-    private Collection<Collection<SchemaObject>> listGroups() {
-        List<SchemaObject> objects = !ReachableRoutines.mayRunRoutine(table, catalog)
-                ? List.of()
-                : catalog.getObjects(SchemaObject.class).stream()
-                        .filter(object -> !(object instanceof Routine))
-                        .toList();
+    Collection<Collection<SchemaObject>> listGroups() {
+        return ReachableRoutines.mayRunRoutine(table, catalog) ? GROUPS_BY_CATALOG.getUnchecked(catalog) : List.of();
+    }
+
+    private static Collection<Collection<SchemaObject>> groupObjects(Catalog catalog) {
+        List<SchemaObject> objects = catalog.getObjects(SchemaObject.class).stream()
+                .filter(object -> !(object instanceof Routine))
+                .toList();
         return Multimaps.index(objects, SchemaObject::name).asMap().values().stream()
                 .filter(group -> group.size() > 1)
                 .toList();

@@ -184,13 +184,19 @@ public final class ReachableRoutines {
     }
 
     /**
-     * Returns the names that the body of routine may resolve through a search path. It omits only a word that directly follows the name of
-     * a schema and a dot, and none if the body can build a statement from strings.
+     * Returns the names that routines may resolve through a search path. It omits only a word that directly follows the name of
+     * a schema and a dot, and none if any of them can build a statement from strings.
      */
-    static Set<String> listSearchedNames(Routine routine, Catalog catalog) {
-        if (listWords(routine.body()).contains("execute")) {
-            return listPossibleNames(routine);
-        }
+    static Set<String> listSearchedNames(List<Routine> routines, Catalog catalog) {
+        boolean isDynamic =
+                routines.stream().anyMatch(routine -> listWords(routine.body()).contains("execute"));
+        return routines.stream()
+                .flatMap(routine ->
+                        (isDynamic ? listPossibleNames(routine) : listUnqualifiedNames(routine, catalog)).stream())
+                .collect(Collectors.toSet());
+    }
+
+    private static Set<String> listUnqualifiedNames(Routine routine, Catalog catalog) {
         return listNames(
                 routine,
                 QUALIFIED_WORD

@@ -237,6 +237,27 @@ class CodeAuthorsTest {
     }
 
     @Test
+    void qualifiedNameMayBeSplitByAnotherRoutine() {
+        database.executeScript("""
+                CREATE FUNCTION read_table(name text) RETURNS void LANGUAGE plpgsql AS $$ BEGIN EXECUTE 'SELECT FROM ' || split_part(name, '.', 2); END $$""");
+
+        assertThat(getErrorBesideNamesake("PERFORM public.read_table('public.rates')"))
+                .hasMessage("role=app");
+    }
+
+    @Test
+    void escapeSequenceDoesNotHideAName() {
+        SqlException error = getErrorBesideNamesake("EXECUTE E'SELECT FROM\\nrates'");
+        ExpectedFailure.assertStillFails("role=ordo", () -> assertThat(error).hasMessage("role=app"));
+    }
+
+    @Test
+    void quotedQualifiedNameHasNoSubstitute() {
+        SqlException error = getErrorBesideNamesake("PERFORM FROM \"public\".\"rates\"");
+        ExpectedFailure.assertStillFails("role=app", () -> assertThat(error).hasMessage("role=ordo"));
+    }
+
+    @Test
     void triggerOfATableThatIsOnlyReadDoesNotChangeTheRoleOfAnAction() {
         SqlException error = getErrorBesideNamesake("PERFORM FROM public.customers");
         ExpectedFailure.assertStillFails("role=app", () -> assertThat(error).hasMessage("role=ordo"));
@@ -295,6 +316,20 @@ class CodeAuthorsTest {
         assertThat(namesakes.findSubstitute(List.of("own", "public"), catalog.getRole("ordo")))
                 .isNotNull();
         assertThat(examinedTables).hasSize(1);
+    }
+
+    @Test
+    void foreignKeysShareTheNamesakesOfTheirCatalog() {
+        database.executeScript("""
+                CREATE SCHEMA own;
+                CREATE TABLE own.trips (id int);
+                CREATE TABLE bookings (trip int CHECK (compute(trip) > 0))""");
+        Catalog catalog = new CatalogStore(List.of()).load(database.getTransaction());
+        Table table = (Table) catalog.getRelation(new QualifiedName("public", "bookings"), List.of());
+
+        assertThat(new Namesakes(catalog, table).listGroups())
+                .isNotEmpty()
+                .isSameAs(new Namesakes(catalog, table).listGroups());
     }
 
     @Test
