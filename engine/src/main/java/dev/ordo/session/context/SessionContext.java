@@ -189,7 +189,7 @@ public final class SessionContext implements ClientContext {
         user.settings().forEach((name, value) -> settings.set(name, value, false));
         startupSettings.forEach((name, value) -> set(name, value, false));
         requestIdScope.checkCommit(false, null);
-        settings.completeStartup();
+        settings.completeStartup(startupSettings.keySet());
         provisionalDefaults = isCurrent ? null : new RoleDefaults(settings, user.settings(), startupSettings.keySet());
     }
 
@@ -382,7 +382,9 @@ public final class SessionContext implements ClientContext {
                     Long.parseLong(lastReportedValues.get(Setting.TCP_KEEPALIVES_COUNT)));
         }
         for (Setting setting : Setting.REPORTED) {
-            String value = setting == Setting.IN_HOT_STANDBY ? formatBoolean(!isReady) : getValue(setting);
+            String value = setting == Setting.IN_HOT_STANDBY
+                    ? formatBoolean(!isReady)
+                    : settings.getReportedValue(setting, getValue(setting));
             if (!value.equals(reportedValues.put(setting, value))) {
                 writer.writeParameterStatus(setting.getDisplayName(), value);
             }

@@ -6,6 +6,7 @@ import dev.ordo.sql.error.SqlState;
 import dev.ordo.sql.type.DateOrder;
 import java.util.Locale;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -14,6 +15,12 @@ import org.jspecify.annotations.Nullable;
 public final class SessionSettings {
     /** The values at a savepoint. */
     public record Checkpoint(SettingValues current, SettingValues session, CustomNames customNames) {}
+
+    /**
+     * The reported DateStyle of a session without a date order. PgBouncer restores each client's reported value with SET unless it
+     * equals that of the server connection, ignoring case. The second space distinguishes it from an explicit MDY.
+     */
+    private static final String DATE_STYLE_WITHOUT_ORDER = "ISO,  MDY";
 
     private CustomNames customNames = CustomNames.EMPTY;
 
@@ -28,6 +35,9 @@ public final class SessionSettings {
 
     private boolean hasSetSynchronizeSeqscans;
     private boolean hasSetKeepalive;
+
+    /** Other sessions report PostgreSQL's spelling, which a running PgBouncer may have cached from an earlier release. */
+    private boolean hasStartupDateStyle;
 
     public SessionSettings(String userName) {
         resetValues = SettingValues.DEFAULTS.with(Setting.SESSION_AUTHORIZATION, userName);
@@ -93,8 +103,9 @@ public final class SessionSettings {
             String canonicalValue = value == null ? resetValues.get(setting) : setting.parseValue(value);
             hasSetSynchronizeSeqscans |= setting == Setting.SYNCHRONIZE_SEQSCANS;
             noteKeepaliveSetting(setting);
-            if (setting == Setting.DATE_STYLE && value != null && canonicalValue.equals(DateOrder.UNSPECIFIED.name())) {
-                return; // A style without an order keeps the current order.
+            if (setting == Setting.DATE_STYLE && value != null) {
+                setDateOrder(value, DateOrder.valueOf(canonicalValue), isLocal);
+                return;
             }
             update(values -> values.with(setting, canonicalValue), isLocal || setting == Setting.TRANSACTION_READ_ONLY);
             return;
@@ -106,6 +117,30 @@ public final class SessionSettings {
         String customValue = value != null ? value : resetValues.findCustom(customName);
         update(values -> values.withCustom(customName, customValue != null ? customValue : ""), isLocal);
         customNames = customNames.withName(customName);
+    }
+
+    /**
+     * A dateStyle without an order keeps the current order, except that it ends an explicit MDY which may be that of another client:
+     * PgBouncer sets the start-up value {@code ISO} for each pgjdbc client.
+     */
+    private void setDateOrder(String dateStyle, DateOrder order, boolean isLocal) {
+        if (order == DateOrder.UNSPECIFIED
+                && !(hasStartupDateStyle
+                        && currentValues.getDateOrder() == DateOrder.MDY
+                        && resetValues.getDateOrder() == DateOrder.UNSPECIFIED)) {
+            return;
+        }
+        DateOrder newOrder = dateStyle.equals(DATE_STYLE_WITHOUT_ORDER) ? DateOrder.UNSPECIFIED : order;
+        update(values -> values.with(Setting.DATE_STYLE, newOrder.name()), isLocal);
+    }
+
+    /** Returns the value of setting for ParameterStatus, given the displayedValue that SHOW returns. */
+    public String getReportedValue(Setting setting, String displayedValue) {
+        return setting == Setting.DATE_STYLE
+                        && hasStartupDateStyle
+                        && currentValues.getDateOrder() == DateOrder.UNSPECIFIED
+                ? DATE_STYLE_WITHOUT_ORDER
+                : displayedValue;
     }
 
     /** Implements RESET ALL, which keeps the role and the transaction's mode. */
@@ -126,8 +161,9 @@ public final class SessionSettings {
         currentValues = changedValues;
     }
 
-    /** Makes the values so far, which come from the start-up packet, those that RESET restores. */
-    public void completeStartup() {
+    /** Makes the values so far, which come from the start-up packet, those that RESET restores. startupNames are its settings. */
+    public void completeStartup(Set<String> startupNames) {
+        hasStartupDateStyle = startupNames.stream().anyMatch(name -> Setting.find(name) == Setting.DATE_STYLE);
         sessionValues = sessionValues.intern();
         endTransaction(true);
         resetValues = currentValues;

@@ -5,13 +5,17 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_16;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.ordo.pgwire.testkit.ServerFixture;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.io.StringReader;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.sql.Statement;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -152,9 +156,56 @@ class CopyTest extends ServerFixture {
         }
         List<String> responses = copyIn("CSV", "1,04.03.2024\n");
 
-        assertStillFails(
-                "ambiguous date",
-                () -> assertThat(responses).as("ambiguous date").contains("E:22007"));
+        assertThat(responses).as("ambiguous date").contains("E:22007");
+        assertThat(client.queryRows("SHOW DateStyle")).containsExactly("ISO, MDY");
+    }
+
+    /** PgBouncer sets the start-up value of pgjdbc, which has no order, after another client has used the server connection. */
+    @Test
+    void styleWithoutOrderEndsAnExplicitMonthFirstOrder() throws Exception {
+        client.queryRows("ALTER TABLE notes ALTER body TYPE date USING NULL");
+        try (Connection connection = server.connectJdbc("");
+                Statement statement = connection.createStatement()) {
+            statement.execute("SET DateStyle = 'ISO, MDY'; SET DateStyle = 'ISO'");
+            CopyManager copies = connection.unwrap(PGConnection.class).getCopyAPI();
+
+            assertThatThrownBy(() -> copies.copyIn("COPY notes FROM STDIN CSV", new StringReader("1,04.03.2024\n")))
+                    .hasMessageContaining("ambiguous");
+        }
+    }
+
+    /** The statements are those of PgBouncer for a client with DMY, and then for a pgjdbc client. */
+    @Test
+    void restoringAStyleWithoutOrderEndsADayFirstOrder() throws Exception {
+        client.queryRows("ALTER TABLE notes ALTER body TYPE date USING NULL");
+        try (Connection connection = server.connectJdbc("");
+                Statement statement = connection.createStatement()) {
+            statement.execute("SET DateStyle='ISO, DMY'; SET DateStyle='ISO'");
+            CopyManager copies = connection.unwrap(PGConnection.class).getCopyAPI();
+            Throwable error = catchThrowable(
+                    () -> copies.copyIn("COPY notes FROM STDIN CSV", new StringReader("1,04.03.2024\n")));
+            List<String> notes = readNotes();
+
+            assertStillFails("1|2024-03-04", () -> {
+                assertThat(notes).isEmpty();
+                assertThat(error).hasMessageContaining("ambiguous");
+            });
+        }
+    }
+
+    /** PgBouncer sends no SET if the two values differ only in their case. */
+    @Test
+    void explicitOrderIsReportedDifferentlyFromTheDefault() throws Exception {
+        try (Connection connection = server.connectJdbc("");
+                Statement statement = connection.createStatement()) {
+            String defaultStyle = connection.unwrap(PGConnection.class).getParameterStatus("DateStyle");
+            statement.execute("SET DateStyle = 'ISO, MDY'");
+
+            assertThat(connection.unwrap(PGConnection.class).getParameterStatus("DateStyle"))
+                    .isEqualTo("ISO, MDY")
+                    .isNotEqualToIgnoringCase(defaultStyle)
+                    .isEqualToNormalizingWhitespace(defaultStyle);
+        }
     }
 
     @ParameterizedTest
