@@ -58,6 +58,19 @@ class ExtremeValueMemoryTest {
         assertThat(database.query(query)).containsExactly("2000");
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"lag(%s, 0)", "lead(%s, 0)", "first_value(%s)", "nth_value(%s, 1)"})
+    void windowFunctionIsChargedOnlyForItsCurrentArgument(String call) {
+        TestDatabase database = new TestDatabase();
+        database.setMemoryLimit(3 << 20);
+        database.setSpillSpace(new InMemorySpillSpace(1 << 18));
+        String query = """
+                SELECT count(value) FROM (
+                  SELECT %s OVER (ORDER BY n) AS value FROM generate_series(1, 2000) n) frames""".formatted(call.formatted("repeat('x', 4000 + n)"));
+
+        assertThat(database.query(query)).containsExactly("2000");
+    }
+
     /** The arguments together exceed the heap. */
     @Test
     void groupDoesNotRetainItsLastArgument() {

@@ -62,6 +62,9 @@ final class WindowPartition {
         SpillableRows results = new SpillableRows(frame);
         for (int i = 0; i < rows.size(); i++) {
             results.add(new @Nullable Object[] {computeFunction(call, i)});
+            if (!frame.execution.getCatalog().hasVersion5Semantics()) {
+                frame.execution.chargeRows(0); // Releases the transient values of the arguments.
+            }
         }
         return results;
     }
