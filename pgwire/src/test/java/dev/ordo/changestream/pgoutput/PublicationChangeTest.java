@@ -74,6 +74,16 @@ class PublicationChangeTest extends ServerFixture {
             ALTER TABLE fares ADD day date DEFAULT '01/02/2027'                    | other values    | Run that DDL
             ALTER TABLE fares ADD delay interval DEFAULT '-1 2:00:00'              | other values    | Run that DDL
             ALTER TABLE fares ADD state text DEFAULT CASE WHEN date '2027-01-01' < 'today' THEN 'old' ELSE 'new' END | other values | Run that DDL
+            ALTER TABLE fares ADD day text DEFAULT date '2027-01-02'               | other values    | Run that DDL
+            ALTER TABLE bookings ADD days text[] DEFAULT ARRAY[timestamp '2027-01-02'] | other values | Run that DDL
+            ALTER TABLE fares ADD sale varchar(30) DEFAULT daterange('2027-01-02', NULL) | other values | Run that DDL
+            ALTER TABLE fares ADD code text DEFAULT upper(sha256('a')::text)       | other values    | Run that DDL
+            ALTER TABLE fares ADD share text GENERATED ALWAYS AS ((id/3::float8)::text) STORED | other values | Run that DDL
+            "ALTER TABLE fares ADD share text DEFAULT 'about ' || pi()"            | other values    | Run that DDL
+            ALTER TABLE fares ADD opening timestamptz DEFAULT '2027-01-01 08:00IST' | other values   | Run that DDL
+            ALTER TABLE fares ADD opening timestamptz DEFAULT timestamp '2027-01-01' AT TIME ZONE 'est' | other values | Run that DDL
+            ALTER TABLE fares ADD code bytea / ALTER TABLE fares ALTER code TYPE text | gets the type | Run that DDL
+            ALTER TABLE fares ADD share float8 / ALTER TABLE fares ALTER share TYPE text | gets the type | Run that DDL
             DROP PUBLICATION sales / INSERT INTO fares VALUES (1) / CREATE PUBLICATION sales FOR TABLE seats, fares | published again | so copy them
             """)
     void streamStops(String transactions, String expectedReason, String expectedHint) throws IOException {
@@ -123,6 +133,8 @@ class PublicationChangeTest extends ServerFixture {
                 "ALTER TABLE fares ADD opening timestamptz DEFAULT '2027-01-01 08:00+01', ADD delay interval DEFAULT '1 day', ADD size int DEFAULT length('today')",
                 "CREATE VIEW fees AS SELECT 1 AS fee / CREATE OR REPLACE VIEW fees AS SELECT 2 AS fee / GRANT SELECT ON tolls TO PUBLIC / ALTER VIEW base_tolls RENAME TO first_tolls",
                 "ALTER TABLE fares ADD due date GENERATED ALWAYS AS (date '2027-01-01' + id) STORED",
+                "ALTER TABLE fares ADD zone text DEFAULT 'IST', ADD code text DEFAULT 1.5, ADD share float8 DEFAULT pi(), ADD day date DEFAULT '2027-01-02'",
+                "ALTER TABLE fares ADD opening timestamptz DEFAULT '2027-01-01 08:00 CEST', ADD closing timestamptz DEFAULT '2027-01-01 08:00 Europe/Istanbul'",
                 "ALTER TABLE drafts ADD day date DEFAULT 'today'; ALTER TABLE fares ADD day date DEFAULT NULL",
                 "CREATE FUNCTION rate() RETURNS int RETURN 1 / CREATE OR REPLACE FUNCTION rate() RETURNS int RETURN 2 / ALTER FUNCTION get_tax RENAME TO get_vat",
                 "CREATE PUBLICATION other FOR ALL TABLES / DROP TABLE drafts / CREATE TABLE drafts (id int) / ALTER PUBLICATION sales ADD TABLE drafts",

@@ -29,7 +29,7 @@ public sealed interface SchemaEvent {
     /** The default or the generation of a column changes, in a table or in its partitions. The same statement may have added it. */
     record ChangedValueSource(String columnName) implements SchemaEvent {}
 
-    /** The default or the generation of a new column, in a table and its partitions, has a literal that depends on the session. */
+    /** The default or the generation of a new column, in a table and its partitions, has a literal or a conversion to text that depends on the session. */
     record SessionDependentSource(String columnName) implements SchemaEvent {}
 
     /** The existing rows get values in a new column that another run of the statement would not reproduce. */

@@ -201,13 +201,16 @@ final class ColumnCommands {
     private void reportSessionDependentSource(Table table, ColumnDefinition definition) {
         boolean isGenerated = definition.defaultValue() == null;
         SourceExpression source = isGenerated ? definition.generation() : definition.defaultValue();
-        if (source != null
-                && context.support.hasSessionDependentLiteral(
-                        context.getCatalog(),
-                        table,
-                        source.expression(),
-                        isGenerated ? ExpressionKind.IMMUTABLE : ExpressionKind.DEFAULT,
-                        table.getColumn(definition.name()).type())) {
+        if (source == null) {
+            return;
+        }
+        Catalog catalog = context.getCatalog();
+        ExpressionKind kind = isGenerated ? ExpressionKind.IMMUTABLE : ExpressionKind.DEFAULT;
+        SqlType type = table.getColumn(definition.name()).type();
+        if (context.support.hasSessionDependentLiteral(catalog, table, source.expression(), kind, type)
+                || SubscriberSettings.mayChangeValue(
+                        context.support.analyzeExpression(catalog, table, source.expression(), kind, type),
+                        source.text())) {
             context.execution.reportSchemaEvent(new SchemaEvent.SessionDependentSource(definition.name()));
         }
     }
