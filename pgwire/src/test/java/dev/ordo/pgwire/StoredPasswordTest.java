@@ -87,6 +87,28 @@ class StoredPasswordTest extends ServerFixture {
         }
     }
 
+    @Test
+    void md5ConstantFailsOnlyWhenItsStatementRuns() throws IOException {
+        client.queryRows("CREATE PROCEDURE add_clerk() LANGUAGE plpgsql AS $$ BEGIN CREATE USER clerk PASSWORD 'md5"
+                + "0".repeat(32) + "'; END $$");
+
+        assertThat(client.query("CALL add_clerk()")).contains("E:0A000");
+    }
+
+    @Test
+    void valueOfAnOuterCommandKeepsItsQuotes() throws IOException {
+        client.queryRows("""
+                CREATE TABLE names (name text);
+                CREATE PROCEDURE add_clerk(name text) LANGUAGE plpgsql AS $$ BEGIN EXECUTE format($f$
+                  DO $d$ BEGIN EXECUTE 'CREATE USER clerk PASSWORD ''open-sesame''; ' || $s$INSERT INTO names VALUES (%L)$s$; END $d$
+                $f$, name); END $$""");
+        client.queryRows("CALL add_clerk('o''neil')");
+
+        assertThat(client.queryRows("TABLE names")).containsExactly("o'neil");
+        assertThat(client.queryRows("SELECT prosrc LIKE '%sesame%' FROM pg_proc WHERE proname = 'add_clerk'"))
+                .containsExactly("f");
+    }
+
     @ParameterizedTest
     @ValueSource(strings = {"signup.secret", "md5(signup.secret)", "signup.secret::text"})
     void computedPasswordChangesNoLaterCommand(String password) throws IOException {

@@ -92,9 +92,7 @@ final class DynamicCommand {
                 if (segment.fragments().isEmpty()) {
                     return Map.of();
                 }
-                segment.fragments().forEach(fragment -> fragment.text = "");
-                Fragment first = segment.fragments().getFirst();
-                first.text = first.isInTemplate ? newText.replace("%", "%%") : newText;
+                distributeText(newText, segment.fragments());
             }
             for (Fragment fragment : segment.fragments()) {
                 textsByToken.merge(fragment.token, fragment.text + fragment.specifier, String::concat);
@@ -102,6 +100,25 @@ final class DynamicCommand {
             offset = endOffset + segment.placeholder().length();
         }
         return textsByToken;
+    }
+
+    /** Gives newText to the first of fragments, except that each keeps the placeholders of outer commands: their values suit only its quotes. */
+    private static void distributeText(String newText, List<Fragment> fragments) {
+        int endOffset = newText.length();
+        int markOffset = endOffset;
+        for (int index = fragments.size() - 1; index >= 0; index--) {
+            Fragment fragment = fragments.get(index);
+            int startOffset = endOffset;
+            for (int offset = fragment.text.length();
+                    (offset = fragment.text.lastIndexOf(PLACEHOLDER_MARK, offset - 1)) >= 0; ) {
+                markOffset = newText.lastIndexOf(PLACEHOLDER_MARK, markOffset - 1);
+                // A line break, and possibly a quote, precede the mark.
+                startOffset = Math.clamp(markOffset - Math.min(offset, 2), 0, endOffset);
+            }
+            String text = newText.substring(index == 0 ? 0 : startOffset, endOffset);
+            fragment.text = fragment.isInTemplate ? text.replace("%", "%%") : text;
+            endOffset = startOffset;
+        }
     }
 
     /** Returns the index of the first of terminators outside the brackets that open from startIndex on, or else that of END. */

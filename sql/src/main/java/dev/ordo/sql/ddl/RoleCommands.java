@@ -149,7 +149,7 @@ final class RoleCommands {
         if (ScramVerifier.parse(password) != null) {
             return password;
         }
-        if (password.matches("md5[0-9a-f]{32}")) {
+        if (isMd5Hash(password)) {
             throw SqlException.unsupported("an MD5 password hash");
         }
         ByteBuffer salt = ByteBuffer.allocate(ScramVerifier.SALT_BYTES);
@@ -157,6 +157,10 @@ final class RoleCommands {
             salt.putLong(context.execution.nextRandomLong());
         }
         return ScramVerifier.create(password, salt.array()).format();
+    }
+
+    static boolean isMd5Hash(String password) {
+        return password.matches("md5[0-9a-f]{32}");
     }
 
     void renameRole(Role role, String newName) {

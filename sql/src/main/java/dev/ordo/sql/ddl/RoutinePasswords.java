@@ -155,6 +155,9 @@ final class RoutinePasswords {
             passwordPlaceholders.add(password);
             return password;
         }
+        if (RoleCommands.isMd5Hash(password)) {
+            return password; // Its statement raises 0A000, but may never run.
+        }
         return Objects.requireNonNullElse(new RoleCommands(context).createVerifier(password), password);
     }
 }
