@@ -8,7 +8,7 @@ Symptom: a write under `SET ROLE` was rolled back, and the user then made as man
 
 Cause: `RoleLookups` recognizes the only writer by the number of writes, and did not learn of rollbacks.
 
-Fix: once an execution has undone all of its writes, the next role that writes is its first writer. A rollback that keeps some writes leaves the recorded count as it is.
+Fix: once an execution has undone all of its writes, the next role that writes is its first writer. If an exception handler has undone them, the id is the user's, but [no result is stored](shared-owner-shows-tenants-result.md).
 
 Cost: none.
 

@@ -19,6 +19,7 @@ import dev.ordo.transaction.participant.CommitResult;
 import dev.ordo.transaction.readset.CatalogUse;
 import dev.ordo.transaction.record.RecordingTransaction;
 import dev.ordo.transaction.request.RequestIdParticipant;
+import dev.ordo.transaction.request.TenantUses;
 import dev.ordo.transaction.sequence.SequenceParticipant;
 import dev.ordo.transaction.snapshot.LocalDatabase;
 import dev.ordo.transaction.snapshot.ReadGate;
@@ -145,7 +146,11 @@ final class TransactionState {
         return known != null
                 ? known
                 : context.participants.add(new RequestIdParticipant(
-                        services.getDatabase(), services.orphanedRequests(), context.client, beginSeqno));
+                        services.getDatabase(),
+                        services.orphanedRequests(),
+                        context.client,
+                        TenantUses.getOrCreate(context.participants),
+                        beginSeqno));
     }
 
     private void checkRequestUnused(RecordingTransaction current, BlockingMode mode) {

@@ -50,6 +50,7 @@ public final class RequestIdParticipant implements TransactionParticipant {
     private @Nullable Subject checked;
 
     private final RoleLookups roleLookups;
+    private final TenantUses tenantUses;
 
     /** Null unless the id also belongs to a role other than the user. */
     private @Nullable String ownerRoleName;
@@ -75,15 +76,20 @@ public final class RequestIdParticipant implements TransactionParticipant {
     /** The role with which the transaction has last used a relation. */
     private @Nullable String lastRelationRoleName;
 
-    /** Whether the id belongs to a former role, and another one has computed the result. */
+    /** Whether the result may hold data that the owner of the id, with the settings of the commit, cannot read. */
     private boolean isResultWithheld;
 
     public RequestIdParticipant(
-            LocalDatabase database, OrphanedRequests orphanedRequests, ClientContext client, long beginSeqno) {
+            LocalDatabase database,
+            OrphanedRequests orphanedRequests,
+            ClientContext client,
+            TenantUses tenantUses,
+            long beginSeqno) {
         this.firstSeqno = beginSeqno;
         this.database = database;
         this.orphanedRequests = orphanedRequests;
         this.client = client;
+        this.tenantUses = tenantUses;
         this.roleLookups = new RoleLookups(client.getSessionRoleName());
     }
 
@@ -93,7 +99,10 @@ public final class RequestIdParticipant implements TransactionParticipant {
         usedRequestId = requestId;
         String roleName = resolveRoleName(current);
         ownerRoleName = roleName.equals(client.getUserName()) ? null : roleName;
-        isResultWithheld = !roleName.equals(client.getSessionRoleName()) && !roleName.equals(resultRoleName);
+        isResultWithheld = (!roleName.equals(client.getSessionRoleName()) && !roleName.equals(resultRoleName))
+                || tenantUses.hasRoleBesides(List.of(roleName, client.getUserName()))
+                || (tenantUses.hasSettingBesides(client.listCustomSettings())
+                        && isSubjectToPolicies(database.loadCatalog(snapshot, mode), roleName));
         if (database.getClusterVersion() >= ClusterVersion.SECOND_CORRECTIONS) {
             settingsHash = computeSettingsHash(database.loadCatalog(snapshot, mode), roleName);
             lookupOids = ownerRoleName == null ? List.of() : roleLookups.listLookupOids(current, roleName);
@@ -173,6 +182,7 @@ public final class RequestIdParticipant implements TransactionParticipant {
     /** Call it before current records the use of further objects. */
     public void prepareObjectUse(RecordingTransaction current) {
         roleLookups.recordRole(client.getSessionRoleName(), current);
+        tenantUses.recordSettings(client.listCustomSettings());
     }
 
     /** Aborts attempt, which is about to use the objects with oids, if one is a relation and a refusal was deferred. */
@@ -206,17 +216,21 @@ public final class RequestIdParticipant implements TransactionParticipant {
     }
 
     private void throwDeferredRefusal() {
-        if (checked == null || execution == null) {
-            return;
-        }
-        Snapshot snapshot = execution.getSnapshot();
-        SqlException refusal = findRefusal(
-                new Subject(checked.requestId(), client.getSessionRoleName(), snapshot.getSeqno(), true),
-                snapshot,
-                execution.getReadMode());
+        SqlException refusal = findDeferredRefusal();
         if (refusal != null) {
             throw new StatementAbort(refusal);
         }
+    }
+
+    private @Nullable SqlException findDeferredRefusal() {
+        if (checked == null || execution == null) {
+            return null;
+        }
+        Snapshot snapshot = execution.getSnapshot();
+        return findRefusal(
+                new Subject(checked.requestId(), client.getSessionRoleName(), snapshot.getSeqno(), true),
+                snapshot,
+                execution.getReadMode());
     }
 
     @Override
@@ -235,10 +249,14 @@ public final class RequestIdParticipant implements TransactionParticipant {
         }
     }
 
-    /** The error may stem from the effects of the commit. */
+    /** The error may stem from the effects of the commit, also if the attempt has used no relation, as DDL may not. */
     @Override
     public void handleAttemptError(SqlException error) {
         completeAttempt();
+        SqlException refusal = isRefusalDeferred ? findDeferredRefusal() : null;
+        if (refusal != null && refusal.state() == SqlState.DUPLICATE_REQUEST) {
+            throw new StatementAbort(refusal);
+        }
     }
 
     /** Returns the error if the request id that was checked last has an outcome in snapshot, else null. It may block. */
@@ -290,14 +308,17 @@ public final class RequestIdParticipant implements TransactionParticipant {
                         .containsAll(RoleLookups.listRelationOids(execution.usedCatalog.getUsedObjectOids(), catalog));
     }
 
+    private static boolean isSubjectToPolicies(Catalog catalog, String roleName) {
+        Role role = catalog.findRole(roleName);
+        return role != null
+                && catalog.getObjects(Table.class).stream()
+                        .anyMatch(new AccessControl(catalog, role)::isSubjectToPolicies);
+    }
+
     /** Returns {@link StoredResult#settingsHash}. Policies commonly take the tenant from a custom setting. */
     private long computeSettingsHash(Catalog catalog, String roleName) {
         SortedMap<String, String> settings = client.listCustomSettings();
-        Role role = catalog.findRole(roleName);
-        if (settings.isEmpty()
-                || role == null
-                || catalog.getObjects(Table.class).stream()
-                        .noneMatch(new AccessControl(catalog, role)::isSubjectToPolicies)) {
+        if (settings.isEmpty() || !isSubjectToPolicies(catalog, roleName)) {
             return 0;
         }
         Hasher hasher = Hashing.sha256().newHasher();

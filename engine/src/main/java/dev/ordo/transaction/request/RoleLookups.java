@@ -8,6 +8,7 @@ import dev.ordo.sql.catalog.Table;
 import dev.ordo.statemachine.request.StoredResult;
 import dev.ordo.transaction.participant.TransactionParticipant;
 import dev.ordo.transaction.record.RecordingTransaction;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
@@ -24,28 +25,53 @@ final class RoleLookups {
     /** The objects that it had used when it set roleName. */
     private List<Integer> earlierOids = List.of();
 
-    /** The number of its writes when it set roleName. */
-    private int earlierWriteCount;
-
-    /** Null, or the role that made the first writes, once another has followed it. */
-    private @Nullable FormerRole firstWriter;
-
+    /** A role that has made the writes after those of its predecessor, up to finalWriteCount. */
     private record FormerRole(String name, List<Integer> earlierOids, int finalWriteCount) {}
 
     /** Belongs to one execution, since the rollback of a failed re-execution leaves the writes of the first. */
-    private static final class WriteRollbacks implements TransactionParticipant {
-        /** Whether all writes have been undone since the first writer was recorded. */
-        boolean hasUndoneAll;
+    private static final class FormerWriters implements TransactionParticipant {
+        /** The first two suffice: a rollback undoes the writes of all later roles before theirs. */
+        final List<FormerRole> roles = new ArrayList<>(2);
+
+        int getWriteCount(int roleCount) {
+            return roleCount == 0 ? 0 : roles.get(roleCount - 1).finalWriteCount();
+        }
+
+        void addWriter(FormerRole writer) {
+            if (roles.size() == 2 || writer.finalWriteCount() <= getWriteCount(roles.size())) {
+                return;
+            }
+            if (!roles.isEmpty() && roles.getLast().name().equals(writer.name())) {
+                setFinalWriteCount(writer.finalWriteCount());
+            } else {
+                roles.add(writer);
+            }
+        }
 
         @Override
         public void rollbackWrites(int writeCount) {
-            hasUndoneAll |= writeCount == 0;
+            while (!roles.isEmpty() && getWriteCount(roles.size() - 1) >= writeCount) {
+                roles.removeLast();
+            }
+            if (getWriteCount(roles.size()) > writeCount) {
+                setFinalWriteCount(writeCount);
+            }
+        }
+
+        private void setFinalWriteCount(int writeCount) {
+            FormerRole last = roles.removeLast();
+            roles.add(new FormerRole(last.name(), last.earlierOids(), writeCount));
         }
     }
 
-    private static WriteRollbacks getRollbacks(RecordingTransaction execution) {
-        WriteRollbacks known = execution.participants.find(WriteRollbacks.class);
-        return known != null ? known : execution.participants.add(new WriteRollbacks());
+    private static FormerWriters getWriters(RecordingTransaction execution) {
+        FormerWriters known = execution.participants.find(FormerWriters.class);
+        return known != null ? known : execution.participants.add(new FormerWriters());
+    }
+
+    private static @Nullable FormerRole findFirstWriter(RecordingTransaction execution) {
+        FormerWriters writers = execution.participants.find(FormerWriters.class);
+        return writers == null || writers.roles.isEmpty() ? null : writers.roles.getFirst();
     }
 
     RoleLookups(String roleName) {
@@ -62,16 +88,7 @@ final class RoleLookups {
     /** Call it before execution uses further objects as currentRoleName. */
     void recordRole(String currentRoleName, RecordingTransaction execution) {
         if (!currentRoleName.equals(roleName)) {
-            WriteRollbacks rollbacks = getRollbacks(execution);
-            if ((earlierWriteCount == 0 || rollbacks.hasUndoneAll) && execution.getWriteCount() > 0) {
-                rollbacks.hasUndoneAll = false;
-                firstWriter = new FormerRole(roleName, earlierOids, execution.getWriteCount());
-            } else if (firstWriter != null
-                    && firstWriter.name().equals(roleName)
-                    && firstWriter.finalWriteCount() == earlierWriteCount) {
-                firstWriter = new FormerRole(roleName, firstWriter.earlierOids(), execution.getWriteCount());
-            }
-            earlierWriteCount = execution.getWriteCount();
+            getWriters(execution).addWriter(new FormerRole(roleName, earlierOids, execution.getWriteCount()));
             roleName = currentRoleName;
             earlierOids = List.copyOf(execution.usedCatalog.getUsedObjectOids());
         }
@@ -80,16 +97,15 @@ final class RoleLookups {
     /** Returns the role that has made all writes of execution, if another has been recorded since; otherwise null. */
     @Nullable
     String findFormerWriter(RecordingTransaction execution) {
-        WriteRollbacks rollbacks = execution.participants.find(WriteRollbacks.class);
-        return firstWriter != null
-                        && firstWriter.finalWriteCount() == execution.getWriteCount()
-                        && (rollbacks == null || !rollbacks.hasUndoneAll)
+        FormerRole firstWriter = findFirstWriter(execution);
+        return firstWriter != null && firstWriter.finalWriteCount() == execution.getWriteCount()
                 ? firstWriter.name()
                 : null;
     }
 
     /** Returns the {@link StoredResult#lookupOids} of execution, which is about to commit as ownerName: its present role or {@link #findFormerWriter}. */
     List<Integer> listLookupOids(RecordingTransaction execution, String ownerName) {
+        FormerRole firstWriter = findFirstWriter(execution);
         List<Integer> oids =
                 firstWriter == null || ownerName.equals(roleName) ? earlierOids : firstWriter.earlierOids();
         if (oids.isEmpty() || execution.hasStructuralWrites()) {

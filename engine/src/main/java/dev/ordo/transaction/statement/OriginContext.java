@@ -46,6 +46,7 @@ import dev.ordo.transaction.record.DetachedContexts;
 import dev.ordo.transaction.record.RecordingTransaction;
 import dev.ordo.transaction.record.StatementAttempt;
 import dev.ordo.transaction.request.RequestIdParticipant;
+import dev.ordo.transaction.request.TenantUses;
 import dev.ordo.transaction.sequence.SequenceParticipant;
 import dev.ordo.transaction.snapshot.StoredTableSizes;
 import java.util.List;
@@ -521,6 +522,11 @@ public final class OriginContext implements ExecutionContext, DetachedContexts {
     public void reportObjectUse(List<Integer> oids) {
         RecordingTransaction recording = getAttempt().findRecording();
         if (recording != null) {
+            // The transaction may set its request id later.
+            String roleName = client.getSessionRoleName();
+            if (!roleName.equals(client.getUserName())) {
+                TenantUses.getOrCreate(participants).recordRole(roleName, recording.getStepCount());
+            }
             RequestIdParticipant requestId = participants.find(RequestIdParticipant.class);
             if (requestId != null) {
                 requestId.prepareObjectUse(recording);

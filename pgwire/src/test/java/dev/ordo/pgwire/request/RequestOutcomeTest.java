@@ -1,6 +1,5 @@
 package dev.ordo.pgwire.request;
 
-import static dev.ordo.sql.ExpectedFailure.assertStillFails;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ordo.pgwire.testkit.ServerFixture;
@@ -290,9 +289,74 @@ class RequestOutcomeTest extends ServerFixture {
                 END $$""");
         String request = "BEGIN; " + SET_ID + "SELECT book_as('%s'); COMMIT";
         assertThat(client.query(request.formatted("north"))).contains("C:COMMIT");
-        List<String> responses = client.query(request.formatted("south"));
 
-        assertStillFails("E:OD001", () -> assertThat(responses).contains("E:42501"));
+        assertThat(client.query(request.formatted("south"))).contains("E:42501");
+        assertThat(client.query("ROLLBACK; " + request.formatted("north"))).contains("E:OD001");
+    }
+
+    /** Each body ends with a role or setting that all tenants share. */
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SET LOCAL role = %1$s; INSERT INTO bookings (passenger) VALUES ('Ada'); SET LOCAL role = none; "
+                        + SELL,
+                "SET LOCAL role = %1$s; PERFORM FROM bookings; SET LOCAL role = none; " + SELL,
+                "BEGIN SET LOCAL role = %1$s; PERFORM FROM bookings; RAISE 'undo'; EXCEPTION WHEN raise_exception THEN END; "
+                        + SELL,
+                "SET LOCAL role = %1$s; PERFORM FROM bookings; SET LOCAL role = service; " + SELL,
+                "SET LOCAL role = service; PERFORM FROM seats; SET LOCAL app.tenant = %1$s; INSERT INTO bookings (passenger) VALUES ('Ada'); SET LOCAL app.tenant = ''"
+            })
+    void resultOfATenantIsNotStoredForASharedOwner(String body) throws IOException {
+        createTenants();
+        client.queryRows("CREATE ROLE service; GRANT ALL ON seats, bookings TO service");
+        String definition = "CREATE FUNCTION book_%1$s() RETURNS text LANGUAGE plpgsql AS $$ BEGIN " + body
+                + "; RETURN 'secret of %1$s'; END $$";
+        client.queryRows(definition.formatted("north") + "; " + definition.formatted("south"));
+        String request = "ROLLBACK; BEGIN; " + (body.contains("service") ? "SET LOCAL ROLE service; " : "") + SET_ID
+                + "SELECT book_%s(); COMMIT";
+        assertThat(client.query(request.formatted("north"))).contains("C:COMMIT");
+
+        assertThat(client.query(request.formatted("south"))).containsAnyOf("E:OD001", "E:42501");
+        assertThat(client.lastReport).doesNotContainKey('D');
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {SET_ID + "SET LOCAL ROLE north; ", "SET LOCAL ROLE north; " + SET_ID})
+    void retryOfDdlAsARoleLearnsOfTheCommit(String settings) throws IOException {
+        client.queryRows("CREATE ROLE north; GRANT CREATE ON SCHEMA public TO north");
+        String request = "BEGIN; " + settings + "CREATE TABLE wagons (id int); COMMIT";
+        client.queryRows(request);
+
+        assertThat(client.query(request)).contains("E:OD001");
+    }
+
+    @Test
+    void roleBeforeTheIdWithholdsTheResultOfTheUser() throws IOException {
+        createTenants();
+        client.queryRows("""
+                CREATE FUNCTION book_as(role_name text) RETURNS text LANGUAGE plpgsql AS $$ BEGIN
+                  PERFORM set_config('role', role_name, true);
+                  PERFORM FROM bookings;
+                  PERFORM set_config('role', 'none', true);
+                  PERFORM set_config('ordo.request_id', 'sale', true);
+                  %s;
+                  RETURN 'secret of ' || role_name;
+                END $$""".formatted(SELL));
+        client.queryRows("SELECT book_as('north')");
+
+        assertThat(client.query("SELECT book_as('south')")).contains("E:OD001");
+        assertThat(client.lastReport).doesNotContainKey('D');
+    }
+
+    @Test
+    void retryWithTwoRolesLearnsOfTheCommit() throws IOException {
+        createTenants();
+        String booking = "SET LOCAL ROLE %s; INSERT INTO bookings (passenger) VALUES ('Ada'); ";
+        String request = "BEGIN; " + SET_ID + booking.formatted("north") + booking.formatted("south") + "COMMIT";
+        client.queryRows(request);
+        List<String> responses = client.query(request);
+
+        ExpectedFailure.assertStillFails("E:42501", () -> assertThat(responses).contains("E:OD001"));
     }
 
     @Test
