@@ -1,6 +1,6 @@
 # Under a path with a namesake, a cascade takes quadratic time in the tables with triggers
 
-Status: open
+Status: open for triggers that write their parent
 
 Found by the independent test of roles. It is a cost of [following other tables](view-hides-substituted-table.md), and release 0.4.0 does not have it.
 
@@ -9,10 +9,10 @@ The first cascade after DDL to 200 tables whose triggers read their parent took 
 
 Cause: each `ForeignKeyLink` has its own `Namesakes`, whose traversal goes from the child's trigger to the parent, and from there to all children.
 
-Fix: none. One search per catalog, backwards from the routines that use the selected name, would serve all links.
+Fix: the traversal [does not follow a table that is only read](unreachable-trigger-demotes-cascade.md). For the rest, one search per catalog, backwards from the routines that use the selected name, would serve all links.
 
 Failed attempts: skipping the traversal under other paths, and an index of routines by their first word, reduced it only from cubic time.
 
 Cost: none.
 
-Test: `CodeAuthorsTest.cascadesExamineEachRoutineOnlyAFewTimesUnderAPathWithANamesake` counts the examined routines, and is expected to fail.
+Test: `CodeAuthorsTest.cascadesExamineEachRoutineOnlyAFewTimesUnderAPathWithANamesake` counts the examined routines. `cascadesThatWriteTheirParentExamineEachRoutineOnlyAFewTimes` is expected to fail.

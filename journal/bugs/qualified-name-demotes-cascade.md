@@ -8,8 +8,7 @@ Symptom: a cascade failed with 42501, because a routine that it might reach wrot
 
 Cause: `Namesakes` counted every word of a body, although no path changes the meaning of a qualified name.
 
-Fix: it ignores an occurrence that directly follows the name of an existing schema and a dot. Each other occurrence counts, and so does every word of a body with `EXECUTE`, which can take a string apart.
-[An unqualified name in a trigger that cannot fire](unreachable-trigger-demotes-cascade.md) still counts.
+Fix: it ignores an occurrence that directly follows the name of an existing schema and a dot. Each other occurrence counts, and so does every word of a body with `EXECUTE`, which can take a string apart. [A later fix](quoted-qualified-name-demotes-cascade.md) reads tokens instead.
 
 Cost: none.
 

@@ -1,6 +1,6 @@
 # A quoted or three-part qualified name makes a cascade run as its caller
 
-Status: open
+Status: fixed
 
 Found by the independent test of the last fixes at 9b2b03a5. Release 0.4.0 runs these cascades correctly.
 
@@ -8,6 +8,8 @@ Symptom: under a path with the caller's own `rates`, a trigger with `"public"."r
 
 Cause: `ReachableRoutines.listSearchedNames` omits only unquoted names of two parts.
 
-Fix: none was tried.
+Fix: it reads the lexer's tokens, and omits each name after a dot, and each before one except in `%TYPE`. [The check at the resolution](computed-name-hides-substituted-table.md) refuses what it misses.
 
-Test: `CodeAuthorsTest.quotedQualifiedNameHasNoSubstitute`, which is expected to fail.
+Cost: none. A column, alias or variable with that name, or a word of a string, still counts.
+
+Test: `CodeAuthorsTest.quotedQualifiedNameHasNoSubstitute`.

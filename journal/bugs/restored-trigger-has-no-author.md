@@ -11,7 +11,10 @@ Cause: neither a dump nor cluster version 5 records who created a trigger.
 
 Fix: only of the first part. If such a condition calls a built-in function whose effect depends on privileges, each current holder of TRIGGER counts as its author.
 
-Failed attempts: none was built. Doing so for every trigger would take the owner's privileges from its own triggers on each table with `GRANT ALL`.
+Failed attempts: counting each holder of TRIGGER as the author of a trigger with arguments was built. It passed the test below, but the owner's own `audit('log')` on a table with `GRANT ALL` then ran as the grantee, and was undone.
+
+No rule can serve both. Whether the owner or the holder has created such a trigger, the catalog of version 5 and the dump are the same, and the two cases need different roles.
+`ownersTriggerWithAnArgumentKeepsTheOwner` and the failing test run the same statements but for the argument's text. A holder that creates the trigger again becomes its recorded author.
 
 Cost: on a table with other holders of TRIGGER, the owner's own trigger with such a condition runs as one of them, or as the caller.
 

@@ -13,7 +13,7 @@ Fix: one traversal, which `CalledRoutines` shares, follows the dependencies of e
 Failed attempts: the traversal first ran for every action, and was cubic: a cascade to 300 tables whose triggers read their parent took 30 s in the independent test of roles.
 It now runs only once the path selects a substitute for some name, and finds routines by their first word.
 
-Cost: more actions run as their caller, and more index builds get 42501, under a path that selects another role's namesake. [A table that the code only reads](unreachable-trigger-demotes-cascade.md) counts with its triggers and cascades too.
-Under such a path, the traversals are [quadratic](cascade-traversal-is-quadratic.md).
+Cost: more actions run as their caller, and more index builds get 42501, under a path that selects another role's namesake.
+Under such a path, the traversals can be [quadratic](cascade-traversal-is-quadratic.md).
 
 Test: `CodeAuthorsTest.referentialActionFindsANamesakeBehindARelation` and `codeIsExaminedOnlyUnderAPathThatSelectsANamesake`.

@@ -4,6 +4,7 @@ import dev.ordo.sql.catalog.Catalog;
 import dev.ordo.sql.catalog.ExportView;
 import dev.ordo.sql.catalog.IdAllocator;
 import dev.ordo.sql.catalog.SchemaEvent;
+import dev.ordo.sql.catalog.SearchPathGuard;
 import dev.ordo.sql.catalog.Sequence;
 import dev.ordo.sql.catalog.SequenceStore;
 import dev.ordo.sql.error.SqlException;
@@ -27,6 +28,11 @@ public interface ExecutionContext extends FunctionContext {
 
     /** Returns the schema names of {@code search_path}, with {@code $user} unexpanded. Reuse the list instance. */
     List<String> getSearchPath();
+
+    /** Returns null unless names resolve through the search path of a caller that lacks the privileges of the current role. */
+    default @Nullable SearchPathGuard findSearchPathGuard() {
+        return null;
+    }
 
     /** Returns a value that no other call at any site returns: the key of a row in a table without a primary key. */
     long nextRowId();

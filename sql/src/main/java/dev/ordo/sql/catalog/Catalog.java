@@ -178,6 +178,9 @@ public final class Catalog {
         for (Schema schema : getCandidateSchemas(name, searchPath)) {
             T object = objects.find(new NameKey(nameKind, schema.oid(), name.name()), objectKind);
             if (object != null) {
+                if (nameKind != Index.class && object instanceof SchemaObject selected) {
+                    SearchPathGuard.checkResolution(name, selected, searchPath, this);
+                }
                 return object;
             }
         }

@@ -68,7 +68,7 @@ public final class ObjectNames {
         }
         QualifiedName name = Parser.parseQualifiedName(text);
         return switch (regType.name()) {
-            case "regclass" -> findRelationOid(name);
+            case "regclass" -> resolveRelationOid(name);
             case "regnamespace" -> getOid(catalog.findSchema(name.name()));
             case "regrole" -> getOid(catalog.findRole(name.name()));
             default -> findRoutineOid(new ObjectName(ObjectName.Kind.FUNCTION, name));
@@ -99,6 +99,14 @@ public final class ObjectNames {
                 && Objects.requireNonNullElse(name.name().schema(), "pg_catalog")
                         .equals("pg_catalog")) {
             throw SqlException.unsupported("the OID of the built-in function " + name.name());
+        }
+        return oid;
+    }
+
+    private @Nullable Integer resolveRelationOid(QualifiedName name) {
+        Integer oid = findRelationOid(name);
+        if (oid != null && catalog.findObject(oid) instanceof Relation relation) {
+            SearchPathGuard.checkResolution(name, relation, searchPath, catalog);
         }
         return oid;
     }
@@ -157,7 +165,8 @@ public final class ObjectNames {
         boolean isVisible = switch (object) {
             case Relation _ -> Objects.equals(findRelationOid(name), object.oid());
             case EnumDefinition _ ->
-                Types.findByName(object.name()) == null && object.equals(catalog.findEnum(name, searchPath));
+                Types.findByName(object.name()) == null
+                        && object.equals(catalog.findEnum(name, SearchPathGuard.removeGuard(searchPath)));
             case Routine routine ->
                 catalog.getRoutines(name, searchPath).stream()
                         .filter(other -> other.hasInputTypes(routine.getInputTypes()))

@@ -7,8 +7,11 @@ import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Multimaps;
 import dev.ordo.sql.ast.QualifiedName;
 import dev.ordo.sql.ast.TableConstraint.ReferentialAction;
+import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.function.ExtensionFunctions;
 import dev.ordo.sql.function.FunctionRegistry;
+import dev.ordo.sql.parser.Lexer;
+import dev.ordo.sql.parser.Token;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -55,12 +58,60 @@ public final class ReachableRoutines {
                 catalog);
     }
 
-    /** Returns the routines that a statement on table can run, also through views and through the triggers and expressions of other tables. */
+    /**
+     * Returns the routines that a statement on table can run, also through views and through the triggers and expressions of other tables.
+     * It misses those behind a computed name, so {@link SearchPathGuard} checks all code that runs.
+     */
     static List<Routine> listForTable(Table table, Catalog catalog) {
         Function<Routine, List<SchemaObject>> namedObjects =
                 createNameSearch(() -> catalog.getObjects(Relation.class), catalog);
         return listForTable(
-                table, routine -> addTruncatedTables(routine, namedObjects.apply(routine), catalog), catalog);
+                table,
+                routine -> replaceReadTables(
+                        routine, addTruncatedTables(routine, namedObjects.apply(routine), catalog), catalog),
+                catalog);
+    }
+
+    /** Replaces each of namedObjects that is a table which routine only reads by what its policies use. A read fires no trigger. */
+    private static List<SchemaObject> replaceReadTables(
+            Routine routine, List<SchemaObject> namedObjects, Catalog catalog) {
+        List<Token> tokens = listTokens(routine);
+        if (tokens.stream().anyMatch(token -> token.is("execute") || token.is("truncate"))) {
+            return namedObjects;
+        }
+        Set<String> writtenNames = new HashSet<>();
+        boolean isInTarget = false;
+        for (int index = 0; index < tokens.size(); index++) {
+            Token token = tokens.get(index);
+            if (token.kind() == Token.Kind.STRING) {
+                writtenNames.addAll(listNames(token.text(), token.text()));
+            } else if (token.is("into") || token.is("update") || token.is("delete")) {
+                isInTarget = true;
+            } else if (isInTarget && token.isLabel() && !token.is("from") && !token.is("only")) {
+                writtenNames.add(token.text());
+                isInTarget = tokens.get(index + 1).is(".");
+            }
+        }
+        return namedObjects.stream()
+                .flatMap(object -> object instanceof Table table && !writtenNames.contains(table.name())
+                        ? listDependencies(
+                                        RowSecurity.of(table).policies().stream()
+                                                .flatMap(policy -> policy.listTrees().stream())
+                                                .toList(),
+                                        catalog)
+                                .stream()
+                                .filter(used -> used.oid() != table.oid())
+                        : Stream.of(object))
+                .toList();
+    }
+
+    /** Returns the tokens of the body of routine, up to END. One with a lexical error cannot run, and has none. */
+    private static List<Token> listTokens(Routine routine) {
+        try {
+            return Lexer.tokenize(routine.body());
+        } catch (SqlException _) {
+            return List.of();
+        }
     }
 
     /** Returns namedObjects and the tables that a TRUNCATE CASCADE of them in routine can empty. It follows foreign keys with any action. */
@@ -180,38 +231,52 @@ public final class ReachableRoutines {
 
     /** Returns all names that the body of routine can have as identifiers. */
     public static Set<String> listPossibleNames(Routine routine) {
-        return listNames(routine, routine.body());
+        return listNames(routine.body(), routine.body());
     }
 
     /**
-     * Returns the names that routines may resolve through a search path. It omits only a word that directly follows the name of
-     * a schema and a dot, and none if any of them can build a statement from strings.
+     * Returns the names that routines visibly resolve through a search path. A qualified name in a string counts if any of them can
+     * build a statement from its parts.
      */
     static Set<String> listSearchedNames(List<Routine> routines, Catalog catalog) {
         boolean isDynamic =
                 routines.stream().anyMatch(routine -> listWords(routine.body()).contains("execute"));
-        return routines.stream()
-                .flatMap(routine ->
-                        (isDynamic ? listPossibleNames(routine) : listUnqualifiedNames(routine, catalog)).stream())
-                .collect(Collectors.toSet());
+        Set<String> names = new HashSet<>();
+        for (Routine routine : routines) {
+            List<Token> tokens = listTokens(routine);
+            for (int index = 0; index < tokens.size(); index++) {
+                String text = tokens.get(index).text();
+                if (tokens.get(index).kind() == Token.Kind.STRING) {
+                    names.addAll(listNames(isDynamic ? text : removeQualifiedWords(text, catalog), text));
+                } else if (isUnqualifiedName(tokens, index)) {
+                    names.add(text);
+                }
+            }
+        }
+        return names;
     }
 
-    private static Set<String> listUnqualifiedNames(Routine routine, Catalog catalog) {
-        return listNames(
-                routine,
-                QUALIFIED_WORD
-                        .matcher(routine.body())
-                        .replaceAll(
-                                name -> catalog.findSchema(Ascii.toLowerCase(name.group(1))) != null ? "$1" : "$0"));
+    /** A name before a dot is that of a schema or of an item of FROM, except in {@code table.column%TYPE}. */
+    private static boolean isUnqualifiedName(List<Token> tokens, int index) {
+        return tokens.get(index).isLabel()
+                && (index == 0 || !tokens.get(index - 1).is("."))
+                && (!tokens.get(index + 1).is(".")
+                        || (index + 3 < tokens.size() && tokens.get(index + 3).is("%")));
     }
 
-    /** Returns the words of text, and the quoted names in the body of routine. */
-    private static Set<String> listNames(Routine routine, String text) {
+    private static String removeQualifiedWords(String text, Catalog catalog) {
+        return QUALIFIED_WORD
+                .matcher(text)
+                .replaceAll(name -> catalog.findSchema(Ascii.toLowerCase(name.group(1))) != null ? "$1" : "$0");
+    }
+
+    /** Returns the words of text, and the quoted names in quotingText. */
+    private static Set<String> listNames(String text, String quotingText) {
         return Stream.concat(
                         WORD.matcher(text)
                                 .results()
                                 .flatMap(word -> Stream.of(word.group(), Ascii.toLowerCase(word.group()))),
-                        QUOTED_NAME.matcher(routine.body()).results().map(name -> name.group(1)))
+                        QUOTED_NAME.matcher(quotingText).results().map(name -> name.group(1)))
                 .collect(Collectors.toSet());
     }
 

@@ -23,6 +23,7 @@ import dev.ordo.sql.catalog.Relation;
 import dev.ordo.sql.catalog.Role;
 import dev.ordo.sql.catalog.Schema;
 import dev.ordo.sql.catalog.SchemaObject;
+import dev.ordo.sql.catalog.SearchPathGuard;
 import dev.ordo.sql.catalog.StoredTree;
 import dev.ordo.sql.catalog.Table;
 import dev.ordo.sql.catalog.TableBuild;
@@ -58,9 +59,11 @@ final class DdlContext {
         this.editor =
                 new CatalogEditor(transaction, catalog, execution.getIdAllocator(), support::listNestedCatalogChanges);
         this.access = new AccessControl(catalog, catalog.getRole(execution.getRoleName()));
-        this.searchPath = Catalog.expandSearchPath(execution.getSearchPath(), execution.getRoleName()).stream()
-                .filter(access::maySearchSchema)
-                .toList();
+        this.searchPath = SearchPathGuard.addGuard(
+                Catalog.expandSearchPath(execution.getSearchPath(), execution.getRoleName()).stream()
+                        .filter(access::maySearchSchema)
+                        .toList(),
+                execution.findSearchPathGuard());
     }
 
     /** Returns the catalog with the statement's changes so far. */

@@ -306,7 +306,8 @@ final class DdlServices implements DdlSupport {
         }
         Runnable settingsRestoration = execution.saveSettings();
         try {
-            return execution.<T>runDelegated(role, true, () -> execution.<T>runAs(role.name(), null, true, action));
+            return execution.<T>runDelegated(
+                    role, table, true, () -> execution.<T>runAs(role.name(), null, true, action));
         } catch (SqlException e) {
             // A renamed enum label rebuilds the indexes of any owner.
             throw e.detail() == null || caller.canActAs(role.oid()) || caller.canReadAllRows(table)

@@ -16,6 +16,7 @@ import dev.ordo.sql.ast.Statement;
 import dev.ordo.sql.bound.BoundStatement;
 import dev.ordo.sql.catalog.Catalog;
 import dev.ordo.sql.catalog.Routine;
+import dev.ordo.sql.catalog.SearchPathGuard;
 import dev.ordo.sql.catalog.Table;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
@@ -53,7 +54,16 @@ final class PlanCache implements StatementRunner, PlanFactory {
     /** Longer statements are rarely repeated, so they are not cached. */
     private static final int MAX_CACHED_LENGTH = 64 << 10;
 
-    private record Key(String text, List<? extends @Nullable SqlType> types, String roleName, List<String> searchPath) {
+    private record Key(
+            String text,
+            List<? extends @Nullable SqlType> types,
+            String roleName,
+            List<String> searchPath,
+            @Nullable SearchPathGuard guard) {
+        Key(String text, List<? extends @Nullable SqlType> types, Execution execution) {
+            this(text, types, execution.getRoleName(), execution.getSearchPath(), execution.findSearchPathGuard());
+        }
+
         @Override
         public int hashCode() {
             return text.hashCode() * 31 + roleName.hashCode() + searchPath.hashCode();
@@ -65,12 +75,18 @@ final class PlanCache implements StatementRunner, PlanFactory {
                     && text.equals(key.text)
                     && types.equals(key.types)
                     && roleName.equals(key.roleName)
-                    && searchPath.equals(key.searchPath);
+                    && searchPath.equals(key.searchPath)
+                    && Objects.equals(guard, key.guard);
         }
     }
 
     /** A routine keeps one plan for each statement, so callers whose plans differ need their own copies. */
-    private record RoutineKey(int oid, int triggerTableOid, String roleName, List<String> searchPath) {}
+    private record RoutineKey(
+            int oid,
+            int triggerTableOid,
+            String roleName,
+            List<String> searchPath,
+            @Nullable SearchPathGuard guard) {}
 
     /** A routine, with the size of its body and of the plans that its statements have made so far. */
     private record CachedRoutine(CompiledRoutine compiled, long byteCount) {}
@@ -168,21 +184,14 @@ final class PlanCache implements StatementRunner, PlanFactory {
     private CachedStatement loadStatement(
             String text, List<? extends @Nullable SqlType> declaredTypes, Execution execution) {
         Generation generation = getGeneration(execution);
-        CachedStatement statement = generation.statements.getIfPresent(
-                new Key(text, declaredTypes, execution.getRoleName(), execution.getSearchPath()));
+        CachedStatement statement = generation.statements.getIfPresent(new Key(text, declaredTypes, execution));
         if (statement == null && declaredTypes.isEmpty()) {
             statement = instantiateTemplate(text, generation, execution);
         }
         if (statement == null) {
             statement = createStatement(text, declaredTypes, execution);
             if (!statement.isDdl() && text.length() <= MAX_CACHED_LENGTH) {
-                generation.statements.put(
-                        new Key(
-                                text,
-                                new ArrayList<>(declaredTypes),
-                                execution.getRoleName(),
-                                execution.getSearchPath()),
-                        statement);
+                generation.statements.put(new Key(text, new ArrayList<>(declaredTypes), execution), statement);
             }
         }
         return statement;
@@ -194,7 +203,7 @@ final class PlanCache implements StatementRunner, PlanFactory {
         if (template == null) {
             return null;
         }
-        Key key = new Key(template.text(), template.types(), execution.getRoleName(), execution.getSearchPath());
+        Key key = new Key(template.text(), template.types(), execution);
         TemplatePlan planned = generation.templates.getIfPresent(key);
         if (planned == null) {
             planned = planTemplate(template, execution);
@@ -346,7 +355,7 @@ final class PlanCache implements StatementRunner, PlanFactory {
     @Override
     public StatementPlan getPlanWithoutPolicies(String text, List<SqlType> parameterTypes, Execution execution) {
         // No client can send a text with a NUL, so none gets this plan from the cache.
-        Key key = new Key('\0' + text, parameterTypes, execution.getRoleName(), execution.getSearchPath());
+        Key key = new Key('\0' + text, parameterTypes, execution);
         CachedStatement statement = execution.chargePlanning(
                 key.text,
                 parameterTypes,
@@ -403,7 +412,8 @@ final class PlanCache implements StatementRunner, PlanFactory {
                 routine.oid(),
                 triggerTable == null ? 0 : triggerTable.oid(),
                 execution.getRoleName(),
-                execution.getSearchPath());
+                execution.getSearchPath(),
+                execution.findSearchPathGuard());
         return routines.get(
                         key,
                         _ -> new CachedRoutine(

@@ -4,6 +4,7 @@ import com.google.common.base.Ascii;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
+import com.google.common.collect.Sets;
 import dev.ordo.sql.DeferredConstraints;
 import dev.ordo.sql.ExecutionContext;
 import dev.ordo.sql.catalog.AccessControl;
@@ -18,6 +19,7 @@ import dev.ordo.sql.catalog.Partitions;
 import dev.ordo.sql.catalog.Role;
 import dev.ordo.sql.catalog.Routine;
 import dev.ordo.sql.catalog.SchemaObject;
+import dev.ordo.sql.catalog.SearchPathGuard;
 import dev.ordo.sql.catalog.Sequence;
 import dev.ordo.sql.catalog.Table;
 import dev.ordo.sql.error.SqlException;
@@ -37,6 +39,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Random;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
@@ -65,8 +68,17 @@ public final class Execution extends ForwardingContext implements CatalogContext
 
     public static final int WORK_UNITS_PER_ROW = 256;
 
-    /** A referential action or DDL runs as role for callerName, which lacks the privileges of role. */
-    private record Delegation(Role role, String callerName, boolean isDdl) {}
+    /**
+     * A referential action or DDL on a table in the schema with schemaOid runs as role for callerName, which lacks the privileges of role.
+     *
+     * @param searchPathOverride that of the caller. Any other belongs to a routine that the work has called.
+     */
+    private record Delegation(
+            Role role,
+            String callerName,
+            boolean isDdl,
+            int schemaOid,
+            @Nullable List<String> searchPathOverride) {}
 
     private record Caller(String roleName, @Nullable Caller outer) {}
 
@@ -86,6 +98,9 @@ public final class Execution extends ForwardingContext implements CatalogContext
     private @Nullable Caller callers;
 
     private @Nullable Delegation delegation;
+
+    /** The schemas that callers and their routines have put into the search path, since the outermost delegation began. */
+    private Set<String> callerSchemaNames = Set.of();
 
     /** In a build, the string constants that the current row has evaluated. As a pattern, such a text is not compiled for each row. */
     private @Nullable Set<String> rowConstants;
@@ -259,9 +274,28 @@ public final class Execution extends ForwardingContext implements CatalogContext
     @Override
     public List<String> getExpandedSearchPath() {
         List<String> path = Catalog.expandSearchPath(getSearchPath(), getRoleName());
-        return skipsSchemas()
-                ? path.stream().filter(getAccessControl()::maySearchSchema).toList()
-                : path;
+        return SearchPathGuard.addGuard(
+                skipsSchemas()
+                        ? path.stream()
+                                .filter(getAccessControl()::maySearchSchema)
+                                .toList()
+                        : path,
+                findSearchPathGuard());
+    }
+
+    @Override
+    public @Nullable SearchPathGuard findSearchPathGuard() {
+        Delegation current = delegation;
+        return current != null
+                        && current.role.name().equals(getRoleName())
+                        && Objects.equals(searchPathOverride, current.searchPathOverride)
+                ? new SearchPathGuard(current.role.oid(), current.schemaOid, callerSchemaNames)
+                : null;
+    }
+
+    private void addCallerSchemas(Role delegatedRole) {
+        callerSchemaNames = Set.copyOf(Sets.union(
+                callerSchemaNames, Set.copyOf(Catalog.expandSearchPath(getSearchPath(), delegatedRole.name()))));
     }
 
     /** Returns whether the path has a schema without USAGE. Like the key of a cached plan, that depends on the role and the path. */
@@ -315,21 +349,25 @@ public final class Execution extends ForwardingContext implements CatalogContext
         }
     }
 
-    /** Runs action, a referential action or DDL that will change to role, so that {@link #findInvokerName} knows who has caused it. */
-    public <T extends @Nullable Object> T runDelegated(Role role, boolean isDdl, Supplier<T> action) {
+    /** Runs action, a referential action or DDL on table that will change to role, so that {@link #findInvokerName} knows who has caused it. */
+    public <T extends @Nullable Object> T runDelegated(Role role, Table table, boolean isDdl, Supplier<T> action) {
         if (isVersion5Replay()) {
             return action.get();
         }
         Delegation outer = delegation;
         boolean isCallerDelegated = outer != null && outer.role.name().equals(getRoleName());
-        if (isCallerDelegated || !getAccessControl().canActAs(role.oid())) {
-            delegation = new Delegation(
-                    role, (outer != null && isCallerDelegated) ? outer.callerName : getRoleName(), isDdl);
+        String callerName = (outer != null && isCallerDelegated) ? outer.callerName : getRoleName();
+        if (!getAccessControl().canActAs(role.oid())) {
+            delegation = new Delegation(role, callerName, isDdl, table.schemaOid(), searchPathOverride);
+            addCallerSchemas(role);
+        } else if (outer != null && isCallerDelegated) {
+            delegation = new Delegation(role, callerName, isDdl, outer.schemaOid, outer.searchPathOverride);
         }
         try {
             return action.get();
         } finally {
             delegation = outer;
+            callerSchemaNames = outer == null ? Set.of() : callerSchemaNames;
         }
     }
 
@@ -708,8 +746,12 @@ public final class Execution extends ForwardingContext implements CatalogContext
         if (searchPathOverride != null && !sessionSearchPath.equals(context.getSearchPath())) {
             throw SqlException.unsupported("changing search_path in a function that has its own");
         }
+        boolean hasNewPath = !sessionSearchPath.equals(context.getSearchPath());
         sessionRoleName = context.getRoleName();
         sessionSearchPath = context.getSearchPath();
+        if (hasNewPath && delegation != null && !delegation.role.name().equals(getRoleName())) {
+            addCallerSchemas(delegation.role);
+        }
     }
 
     @Override

@@ -247,31 +247,92 @@ class CodeAuthorsTest {
 
     @Test
     void escapeSequenceDoesNotHideAName() {
-        SqlException error = getErrorBesideNamesake("EXECUTE E'SELECT FROM\\nrates'");
-        ExpectedFailure.assertStillFails("role=ordo", () -> assertThat(error).hasMessage("role=app"));
+        assertThat(getErrorBesideNamesake("EXECUTE E'SELECT FROM\\nrates'")).hasMessage("role=app");
     }
 
-    @Test
-    void quotedQualifiedNameHasNoSubstitute() {
-        SqlException error = getErrorBesideNamesake("PERFORM FROM \"public\".\"rates\"");
-        ExpectedFailure.assertStillFails("role=app", () -> assertThat(error).hasMessage("role=ordo"));
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "PERFORM public.read_table()",
+                "EXECUTE 'SELECT FROM ra' || 'tes'",
+                "EXECUTE 'SELECT FROM ra' || 'tes WHERE amount = 1'",
+                "EXECUTE 'TRUNCATE ra' || 'tes'",
+                "EXECUTE 'SELECT NULL::ra' || 'tes'",
+                "EXECUTE 'SELECT NULL::fa' || 're'",
+                "EXECUTE 'DO $do$ BEGIN PERFORM FROM ra' || 'tes; END $do$'",
+                "EXECUTE 'SELECT public.count_' || 'rows()'",
+                "EXECUTE 'SELECT public.sum_ra' || 'tes()'",
+                "EXECUTE 'UPDATE public.custo' || 'mers SET id = 1'",
+                "PERFORM ('ra' || 'tes')::regclass",
+                "PERFORM to_regclass('ra' || 'tes')",
+                "PERFORM nextval('tick' || 'ets')"
+            })
+    void computedNameDoesNotResolveToASubstitute(String statement) {
+        database.executeScript("""
+                CREATE FUNCTION read_table(name text DEFAULT 'rates') RETURNS void LANGUAGE plpgsql AS $$ BEGIN EXECUTE 'SELECT FROM ' || name; END $$;
+                CREATE FUNCTION count_rows() RETURNS bigint LANGUAGE plpgsql AS $$ BEGIN RETURN (SELECT count(*) FROM rates); END $$;
+                CREATE FUNCTION sum_rates() RETURNS bigint LANGUAGE sql STABLE AS 'SELECT sum(amount) FROM rates';
+                CREATE TYPE fare AS ENUM ('full');
+                CREATE SEQUENCE tickets""");
+        var _ = getErrorBesideNamesake(statement);
+        database.executeScript(
+                "CREATE TYPE own.fare AS ENUM ('free'); CREATE SEQUENCE own.tickets; INSERT INTO customers VALUES (0); SET role = ordo");
+        // The owner may select any table, and leaves its plans in the caches.
+        assertThat(getError("DELETE FROM trips")).hasMessage("role=ordo");
+        database.execute("SET role = app");
+
+        assertThat(getError("DELETE FROM trips")).hasMessageContaining("caller's search_path selects \"own.");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "EXECUTE 'SELECT FROM own.ra' || 'tes'",
+                "PERFORM ('public.ra' || 'tes')::regclass::text",
+                "PERFORM public.read_own_table()",
+                "EXECUTE 'SELECT FROM trips'"
+            })
+    void computedNameThatTheCallerHasNotSelectedResolves(String statement) {
+        database.executeScript("""
+                CREATE FUNCTION read_own_table() RETURNS void LANGUAGE plpgsql SET search_path = own AS $$ BEGIN EXECUTE 'SELECT FROM ra' || 'tes'; END $$""");
+        assertThat(getErrorBesideNamesake(statement)).hasMessage("role=ordo");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "PERFORM FROM \"public\".\"rates\"",
+                "PERFORM FROM ordo.public.rates",
+                "PERFORM rates.amount FROM public.rates"
+            })
+    void quotedQualifiedNameHasNoSubstitute(String statement) {
+        assertThat(getErrorBesideNamesake(statement)).hasMessage("role=ordo");
     }
 
     @Test
     void triggerOfATableThatIsOnlyReadDoesNotChangeTheRoleOfAnAction() {
-        SqlException error = getErrorBesideNamesake("PERFORM FROM public.customers");
-        ExpectedFailure.assertStillFails("role=app", () -> assertThat(error).hasMessage("role=ordo"));
+        assertThat(getErrorBesideNamesake("PERFORM FROM public.customers")).hasMessage("role=ordo");
     }
 
     @Test
     void cascadesExamineEachRoutineOnlyAFewTimesUnderAPathWithANamesake() {
+        checkExaminedRoutineCount("PERFORM FROM trips");
+    }
+
+    @Test
+    void cascadesThatWriteTheirParentExamineEachRoutineOnlyAFewTimes() {
+        ExpectedFailure.assertStillFails(
+                "examined routines", () -> checkExaminedRoutineCount("UPDATE trips SET id = id"));
+    }
+
+    private void checkExaminedRoutineCount(String triggerStatement) {
         int childCount = 20;
         database.execute("CREATE SCHEMA own AUTHORIZATION app");
         for (int index = 0; index < childCount; index++) {
             database.executeScript("""
                     CREATE TABLE child_%1$d (trip int REFERENCES trips ON DELETE CASCADE);
-                    CREATE FUNCTION check_%1$d() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN PERFORM FROM trips; RETURN OLD; END $$;
-                    CREATE TRIGGER check_trip BEFORE DELETE ON child_%1$d FOR EACH ROW EXECUTE FUNCTION check_%1$d()""".formatted(index));
+                    CREATE FUNCTION check_%1$d() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN %2$s; RETURN OLD; END $$;
+                    CREATE TRIGGER check_trip BEFORE DELETE ON child_%1$d FOR EACH ROW EXECUTE FUNCTION check_%1$d()""".formatted(index, triggerStatement));
         }
         database.executeScript("SET role = app; CREATE TABLE own.trips (id int)");
         Catalog catalog = new CatalogStore(List.of()).load(database.getTransaction());
@@ -287,11 +348,7 @@ class CodeAuthorsTest {
                     .isNull();
         }
 
-        ExpectedFailure.assertStillFails(
-                "examined routines",
-                () -> assertThat(examinedRoutines.size())
-                        .as("examined routines")
-                        .isLessThanOrEqualTo(4 * childCount));
+        assertThat(examinedRoutines.size()).as("examined routines").isLessThanOrEqualTo(4 * childCount);
     }
 
     /** Each of the cascades to the children of one parent would otherwise examine the code of all of them. */
@@ -455,6 +512,13 @@ class CodeAuthorsTest {
     @Test
     void harmlessConditionOfAnUnknownAuthorKeepsTheOwner() {
         restoreTriggerOfApp("WHEN (pg_trigger_depth() < 9 AND abs(OLD.trip) = 1) EXECUTE FUNCTION report_role()");
+        assertThat(getError("DELETE FROM trips")).hasMessage("role=ordo");
+    }
+
+    /** The catalog is the same as after a restore of such a trigger of app. */
+    @Test
+    void ownersTriggerWithAnArgumentKeepsTheOwner() {
+        restoreTriggerOfApp("EXECUTE FUNCTION report_role('audit_log')");
         assertThat(getError("DELETE FROM trips")).hasMessage("role=ordo");
     }
 

@@ -439,7 +439,7 @@ public final class ForeignKeyLink {
                 }));
         execution.triggerDepth++; // In PostgreSQL, a referential action is a trigger itself.
         try {
-            return needsSearchPath ? execution.runDelegated(role, false, statement) : statement.get();
+            return needsSearchPath ? execution.runDelegated(role, child, false, statement) : statement.get();
         } finally {
             execution.triggerDepth--;
         }
