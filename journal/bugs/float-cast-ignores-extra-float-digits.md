@@ -8,7 +8,16 @@ Symptom: with `extra_float_digits = 0`, `(0.1::float8 + 0.2)::text` has 17 digit
 
 Cause: [the setting applies only to results](float-digits.md).
 
-No attempt was built. The cast is immutable, so index keys and partition keys would depend on the writer's session, and replay would need the setting.
+Failed attempt: from cluster version 6, an execution passed the session's setting on and was then not replayed. Stored definitions and IMMUTABLE routines kept all digits, since each site computes and verifies
+their keys and values without a session. The cast, `concat` and `to_json` then gave 0.3. But on a running site with `extra_float_digits = 0`, these statements, which agree with PostgreSQL 15 without it, went wrong:
+
+| Statement, where `f` is 0.1 + 0.2 | Without the attempt | With it |
+| --- | --- | --- |
+| `WHERE f::text = (0.1::float8 + 0.2)::text`, with an index or a range partition key on `f::text` | 1 row | No row |
+| `WHERE label = f::text`, where `label` is generated as `f::text` | 1 row | No row |
+| An insertion of `f` and `f::text` under `CHECK (label = f::text)` | Succeeds | Violates the check |
+
+Missing rows are worse than extra digits, so it is undone. A planner that avoided such indexes would not correct the last two cases.
 
 Workaround: round the value, or return it as a float.
 
