@@ -73,6 +73,53 @@ class CorrectedIndexTest {
                 .containsExactly("1");
     }
 
+    private void createOutdatedExclusion(String deferral) {
+        client.run("CREATE FUNCTION unaccent(text) RETURNS text IMMUTABLE RETURN translate($1, 'é', 'e')");
+        client.run("CREATE FUNCTION fold_name(text) RETURNS text IMMUTABLE LANGUAGE sql AS 'SELECT unaccent($1)'");
+        client.run("""
+                CREATE TABLE stays (id int PRIMARY KEY, room text, nights int4range,
+                    EXCLUDE USING gist (fold_name(room) WITH =, nights WITH &&) %s)""".formatted(deferral));
+        client.run(
+                "INSERT INTO stays VALUES (1, 'é', '[1,5)'), (2, 'é', '[5,9)'), (3, 'b', '[1,5)'), (4, NULL, '[1,5)')");
+        cluster.finalizeUpgrade();
+        assertThat(client.run(LIST_PROBLEMS)).singleElement().asString().endsWith("outdated index");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+            ``                            | INSERT INTO stays VALUES (5, 'e', '[2,3)')
+            ``                            | INSERT INTO stays VALUES (5, 'c', '[1,5)'), (6, 'e', '[9,12)'), (7, 'b', '[4,6)')
+            ``                            | UPDATE stays SET room = 'e' WHERE id = 3
+            DEFERRABLE                    | UPDATE stays SET nights = '[4,9)' WHERE id = 2
+            DEFERRABLE INITIALLY DEFERRED | INSERT INTO stays VALUES (5, 'e', '[2,7)')
+            """)
+    void outdatedExclusionConstraintRefusesAnOverlap(String deferral, String statement) {
+        createOutdatedExclusion(deferral);
+
+        assertThat(catchError(() -> client.run(statement)).code()).isEqualTo("23P01");
+    }
+
+    @Test
+    void outdatedExclusionConstraintIsAnArbiter() {
+        createOutdatedExclusion("");
+
+        assertThat(
+                        client.run(
+                                "INSERT INTO stays VALUES (5, 'e', '[2,7)'), (6, 'e', '[9,12)') ON CONFLICT DO NOTHING RETURNING id"))
+                .containsExactly("6");
+    }
+
+    @Test
+    void outdatedExclusionConstraintAllowsATemporaryOverlap() {
+        createOutdatedExclusion("DEFERRABLE");
+
+        client.run("UPDATE stays SET nights = int4range(lower(nights) + 2, upper(nights) + 2)");
+        client.run("INSERT INTO stays VALUES (5, 'e', '[1,3)')");
+        assertThat(catchError(() -> client.run("INSERT INTO stays VALUES (6, 'e', '[10,12)')"))
+                        .code())
+                .isEqualTo("23P01");
+    }
+
     @Test
     void indexOnACastToIntervalIgnoresTheStyle() {
         client.run("CREATE TABLE delays (duration text)");

@@ -172,7 +172,18 @@ public final class IndexLayout {
     /** Returns whether this is an exclusion constraint, and a stored row conflicts with the row in rowFrame. */
     public boolean excludesRow(Frame rowFrame) {
         @Nullable Object[] values = exclusion == null ? null : evaluateKeys(rowFrame);
-        return exclusion != null && values != null && exclusion.hasConflict(values, rowFrame.execution);
+        if (exclusion == null || values == null) {
+            return false;
+        }
+        completeConflictingEntries(encodeValues(prefix, index, values).toByteArray(), rowFrame.execution);
+        return exclusion.hasConflict(values, rowFrame.execution);
+    }
+
+    /** Makes sure that each row that conflicts with entryKey under this exclusion constraint has an entry. */
+    void completeConflictingEntries(byte[] entryKey, Execution execution) {
+        if (index.state() == Index.State.OUTDATED) {
+            new UnindexedRows(tableLayout, this).addConflictingEntries(requireNonNull(exclusion), entryKey, execution);
+        }
     }
 
     /** Returns whether a row has uniqueKey. If so, it has an entry afterwards. */

@@ -377,6 +377,7 @@ public final class TableWriter {
                 index.completeEntries(entry.key(), entry.value(), row.execution);
                 checkIsAbsent(index, entry.key(), row);
             } else if (index.getExclusion() != null) {
+                index.completeConflictingEntries(entry.key(), row.execution);
                 index.getExclusion().checkNewEntry(entry.key(), defersKeyChecks, row.execution);
             } else if (entry.isDeferrable() && DeferrableKey.hasDuplicate(entry, row.execution)) {
                 if (!defersKeyChecks) {
