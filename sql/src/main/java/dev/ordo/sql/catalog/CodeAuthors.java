@@ -46,6 +46,30 @@ public final class CodeAuthors {
         return role;
     }
 
+    /** Returns whether {@link #getExpressionRole} finds a role. */
+    public static boolean hasExpressionRole(Catalog catalog, Table table) {
+        return findRole(catalog, table, false) != null;
+    }
+
+    /**
+     * Returns the role that builds index of partition in a restore, or null. A dump does not show which owner of the hierarchy has
+     * chosen the index, so it is one whose privileges the owners of all its functions have.
+     */
+    public static @Nullable Role findRestoringRole(Catalog catalog, Table partition, Index index) {
+        List<AccessControl> functionOwners =
+                ReachableRoutines.selectRoutines(ReachableRoutines.listDependencies(index.getExpressions(), catalog))
+                        .stream()
+                        .map(routine -> new AccessControl(
+                                catalog, catalog.getRole(routine.header().ownerOid())))
+                        .toList();
+        return Partitions.listPathToRoot(catalog, partition).stream()
+                .map(table -> catalog.getRole(table.header().ownerOid()))
+                .filter(role ->
+                        !role.isSuperuser() && functionOwners.stream().allMatch(owner -> owner.canActAs(role.oid())))
+                .findFirst()
+                .orElse(null);
+    }
+
     /** Returns the role that runs the expressions and BEFORE triggers of a referential action on table, or null if there is none. */
     public static @Nullable Role findActionRole(Catalog catalog, Table table) {
         return findRole(catalog, table, true);

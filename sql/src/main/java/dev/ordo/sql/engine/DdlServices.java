@@ -292,6 +292,16 @@ final class DdlServices implements DdlSupport {
         return runAsRole(catalog, table, CodeAuthors.getExpressionRole(catalog, table), action);
     }
 
+    /** As {@link #runAsTableOwner}, for an action that evaluates only index. An administrator may restore it although no role suits all authors. */
+    private <T extends @Nullable Object> T runForIndex(Catalog catalog, Table table, Index index, Supplier<T> action) {
+        Role role = !CodeAuthors.hasExpressionRole(catalog, table)
+                        && execution.getAccessControl().getRole().isSuperuser()
+                        && execution.isRestoringDump()
+                ? CodeAuthors.findRestoringRole(catalog, table, index)
+                : null;
+        return role != null ? runAsRole(catalog, table, role, action) : runAsTableOwner(catalog, table, action);
+    }
+
     private <T extends @Nullable Object> T runAsRole(Catalog catalog, Table table, Role role, Supplier<T> action) {
         AccessControl caller = execution.getAccessControl();
         SchemaObject substitute = caller.canActAs(role.oid())
@@ -322,9 +332,10 @@ final class DdlServices implements DdlSupport {
     public byte @Nullable [] backfillIndex(
             Catalog catalog, Table table, Index index, byte @Nullable [] startKey, int rowCount) {
         TableWriter writer = compileIndexWriter(catalog, table, index);
-        return this.<byte @Nullable []>runAsTableOwner(
+        return this.<byte @Nullable []>runForIndex(
                 catalog,
                 TableBuild.ofMembers(table, List.of(index), List.of()).target().withPartition(table.partition()),
+                index,
                 () -> scanEntries(
                         table,
                         startKey,
@@ -406,9 +417,10 @@ final class DdlServices implements DdlSupport {
             Hasher hasher = Hashing.murmur3_128().newHasher();
             execution.runInTimeZone(
                     SqlTimeZone.parse(zoneName),
-                    () -> this.<byte @Nullable []>runAsTableOwner(
+                    () -> this.<byte @Nullable []>runForIndex(
                             catalog,
                             table,
+                            index,
                             () -> scanEntries(
                                     table,
                                     startKey,

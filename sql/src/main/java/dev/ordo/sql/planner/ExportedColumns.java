@@ -1,6 +1,7 @@
 package dev.ordo.sql.planner;
 
 import dev.ordo.sql.catalog.Catalog;
+import dev.ordo.sql.catalog.CodeAuthors;
 import dev.ordo.sql.catalog.Column;
 import dev.ordo.sql.catalog.ExportView;
 import dev.ordo.sql.catalog.Index;
@@ -69,7 +70,11 @@ final class ExportedColumns {
         if (!execution.getAccessControl().canReadAllRows(table)) {
             return List.of();
         }
-        return execution.runAsTableOwner(table, () -> compareRows(environment.getWriter(table), execution));
+        // The owner of the root has chosen the expressions, whatever other code the hierarchy has.
+        Table authoredTable = CodeAuthors.hasExpressionRole(execution.getCatalog(), table)
+                ? table
+                : Partitions.listPathToRoot(execution.getCatalog(), table).getLast();
+        return execution.runAsTableOwner(authoredTable, () -> compareRows(environment.getWriter(table), execution));
     }
 
     private static List<Integer> compareRows(TableWriter writer, Execution execution) {
