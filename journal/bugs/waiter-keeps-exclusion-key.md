@@ -1,13 +1,18 @@
 # A waiter keeps the exclusion key of a holder that has rolled back
 
-Status: open
+Status: fixed
 
-Found by the independent test of the fixes of SQL at d6af23b4. It is a cost of [the locks on exclusion keys](deferrable-key-has-two-holders.md), and no release has it.
+Found by the independent test of the fixes of SQL at d6af23b4. It was a cost of [the locks on exclusion keys](deferrable-key-has-two-holders.md), and no release has it.
 
 Symptom: one transaction locks its new range `[1,100)`, and another waits with `[1,2)`. The first rolls back. An INSERT of `[50,60)` gets 40001 until the second ends.
+With `ordo.row_locks = wait`, plain inserters of disjoint ranges waited for each other, and got 40P01 if they met two holders in opposite orders.
 
-Cause: a request waits by taking the keys that conflict with its own, and keeps them after the grant.
+Cause: a request waits by taking the keys that conflict with its own. It took them in the mode of its own keys, so they excluded all that conflicts with them in turn.
 
-Fix: none was built. The stored request would have to tell its own keys from those, and release the latter at its grant. The earlier fix stays, since without it a holder fails after its side effects.
+Fix: it takes them in a shared mode that excludes only their owners, and only the owners' keys count as locked entries.
 
-Test: `OwnRowLockTest.waiterReleasesTheExclusionKeyOfAnEndedHolder`, which is expected to fail.
+Rejected: releasing them at the grant. The key of a request that still waits elsewhere must stay taken, or both would be granted.
+
+Cost: none.
+
+Test: `OwnRowLockTest.waiterReleasesTheExclusionKeyOfAnEndedHolder`, `disjointInsertionsThatWaitForOneExclusionKeyDoNotExcludeEachOther` and `insertionsThatWaitForTwoExclusionKeysDoNotDeadlock`.

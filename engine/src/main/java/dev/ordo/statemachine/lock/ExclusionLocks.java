@@ -1,5 +1,6 @@
 package dev.ordo.statemachine.lock;
 
+import dev.ordo.sql.codec.KeyCodec;
 import dev.ordo.sql.executor.table.ExclusionConstraint;
 import dev.ordo.sql.lock.RowLock;
 import dev.ordo.sql.lock.RowLockMode;
@@ -9,7 +10,9 @@ import dev.ordo.storage.StoreReader;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentNavigableMap;
@@ -18,9 +21,15 @@ import java.util.function.Predicate;
 
 /**
  * The entries of exclusion constraints that requests hold or await. Conflicting entries have different keys, so a request also takes the lock
- * of each earlier entry that conflicts with its own.
+ * of each earlier entry that conflicts with its own, in {@link #CONFLICT_MODE}.
  */
 public final class ExclusionLocks {
+    /** The mode of an entry that the request's own transaction adds. */
+    static final RowLockMode OWNER_MODE = RowLockMode.UPDATE;
+
+    /** The mode of another transaction's entry. It excludes only the owner of that key, and not the entries that conflict with it. */
+    static final RowLockMode CONFLICT_MODE = RowLockMode.KEY_SHARE;
+
     /** Bounds the work for one entry on the apply thread. Beyond it, all candidates count as conflicts. */
     static final int MAX_CANDIDATE_COUNT = 256;
 
@@ -29,6 +38,9 @@ public final class ExclusionLocks {
 
     private final ConcurrentNavigableMap<byte[], Integer> requestCountsByKey =
             new ConcurrentSkipListMap<>(Arrays::compareUnsigned);
+
+    /** A cache of {@link #requestCountsByKey}, by the start of a search. No result depends on it. */
+    private Map<ByteBuffer, ExclusionCandidates> candidatesByStart = new HashMap<>();
 
     /** Lists the keys in the index of entryKey from now on. requests are all that exist. */
     void addIndex(byte[] entryKey, Collection<LockRequest> requests) {
@@ -46,26 +58,50 @@ public final class ExclusionLocks {
 
     private void countKeys(LockRequest request, Set<ByteBuffer> countedIndexKeys, int difference) {
         for (RowLock lock : request.rowLocks) {
-            if (countedIndexKeys.contains(ByteBuffer.wrap(LockKeys.getTableKey(lock.key())))) {
+            if (lock.mode() == OWNER_MODE
+                    && countedIndexKeys.contains(ByteBuffer.wrap(LockKeys.getTableKey(lock.key())))) {
                 requestCountsByKey.merge(
                         lock.key(), difference, (count, added) -> count + added == 0 ? null : count + added);
+                if (!candidatesByStart.isEmpty()) {
+                    candidatesByStart = new HashMap<>();
+                }
             }
         }
     }
 
-    /** Returns the requested locks that conflict with the entry of search, or the lock on its whole index. Thread-safe. */
+    /** Returns the requested locks that conflict with the entry of search, or the lock on its whole index. */
     List<RowLock> listConflictingLocks(ExclusionConstraint.Search search) {
-        if (Arrays.compareUnsigned(search.start, search.end) >= 0) {
-            return List.of();
+        ExclusionCandidates candidates = candidatesByStart.get(ByteBuffer.wrap(search.start));
+        if (candidates == null || !candidates.constraint.equals(search.getConstraint())) {
+            List<byte[]> keys = listKeys(search.start, KeyCodec.getPrefixEnd(search.start));
+            if (keys.isEmpty()) {
+                return List.of();
+            }
+            candidates = new ExclusionCandidates(search, keys);
+            candidatesByStart.put(ByteBuffer.wrap(search.start), candidates);
         }
-        List<byte[]> candidates = requestCountsByKey.subMap(search.start, search.end).keySet().stream()
-                .limit(MAX_CANDIDATE_COUNT + 1)
-                .toList();
-        return candidates.size() > MAX_CANDIDATE_COUNT
+        return listConflictingLocks(search, candidates);
+    }
+
+    private static List<RowLock> listConflictingLocks(
+            ExclusionConstraint.Search search, ExclusionCandidates candidates) {
+        return candidates.countCandidates(search) > MAX_CANDIDATE_COUNT
                 ? List.of(new RowLock(LockKeys.getTableKey(search.start), RowLockMode.UPDATE))
-                : candidates.stream()
-                        .filter(key -> !LockKeys.isTableKey(key) && mayConflict(search, key))
-                        .map(key -> new RowLock(key, RowLockMode.UPDATE))
+                : candidates.listConflictingKeys(search).stream()
+                        .map(key -> new RowLock(key, CONFLICT_MODE))
+                        .toList();
+    }
+
+    /** As {@link #listConflictingLocks}, but thread-safe. */
+    List<RowLock> listConflictingLocksUncached(ExclusionConstraint.Search search) {
+        return listConflictingLocks(search, new ExclusionCandidates(search, listKeys(search.start, search.end)));
+    }
+
+    private List<byte[]> listKeys(byte[] start, byte[] end) {
+        return Arrays.compareUnsigned(start, end) >= 0
+                ? List.of()
+                : requestCountsByKey.subMap(start, end).keySet().stream()
+                        .limit(MAX_CANDIDATE_COUNT + 1)
                         .toList();
     }
 

@@ -160,21 +160,22 @@ public final class LockTable {
                         : queue.hasConflictingHolder(LockModes.getStrongConflictMask(mode), ownSessionId));
     }
 
-    /** Returns whether sessionId holds key itself. */
+    /** Returns whether sessionId holds key itself, as its own entry of an exclusion constraint. */
     boolean isKeyHeldBy(byte[] key, long sessionId) {
         LockQueue queue = queues.findQueue(key);
-        return queue != null && queue.hasHolder(holder -> holder.request.sessionId == sessionId);
+        int mode = LockModes.getDirectMode(ExclusionLocks.OWNER_MODE);
+        return queue != null && queue.hasHolder(holder -> holder.request.sessionId == sessionId && holder.mode == mode);
     }
 
     /** Returns the locks, held or awaited by any session, that exclude the new entry of search. */
     List<RowLock> listConflictingLocks(ExclusionConstraint.Search search) {
         queues.exclusionLocks.addIndex(search.start, queues.getRequests());
-        return listKnownConflictingLocks(search);
+        return queues.exclusionLocks.listConflictingLocks(search);
     }
 
     /** As {@link #listConflictingLocks}, but thread-safe. After this site's start, it has none until the order has used the same index. */
     public List<RowLock> listKnownConflictingLocks(ExclusionConstraint.Search search) {
-        return queues.exclusionLocks.listConflictingLocks(search);
+        return queues.exclusionLocks.listConflictingLocksUncached(search);
     }
 
     /** Returns whether a transaction whose commit has yielded holds key, or its table. Thread-safe. */
@@ -292,15 +293,20 @@ public final class LockTable {
             RowLock lock = rows.locks().get(index);
             boolean waits = !rows.nowaitIndexes().get(index);
             int firstIndex = locks.size();
-            ExclusionConstraint.Search search = searches.apply(lock.key());
+            ExclusionConstraint.Search search =
+                    lock.mode() == ExclusionLocks.OWNER_MODE ? searches.apply(lock.key()) : null;
             if (search != null) {
+                if (addedKeys.isEmpty()) {
+                    // Two requests that took an own key in both modes would deadlock at the upgrade.
+                    rows.locks().stream()
+                            .filter(own -> own.mode() == ExclusionLocks.OWNER_MODE)
+                            .forEach(own -> addedKeys.add(ByteBuffer.wrap(own.key())));
+                }
                 listConflictingLocks(search).stream()
                         .filter(conflicting -> addedKeys.add(ByteBuffer.wrap(conflicting.key())))
                         .forEach(locks::add);
             }
-            if (search == null || addedKeys.add(ByteBuffer.wrap(lock.key()))) {
-                locks.add(lock);
-            }
+            locks.add(lock);
             for (int addedIndex = firstIndex; addedIndex < locks.size(); addedIndex++) {
                 if (queues.mustWaitForRow(locks.get(addedIndex), message.sessionId(), waits)) {
                     if (!waits) {

@@ -167,11 +167,13 @@ public final class RowLockCertifier {
         return null;
     }
 
-    /** Unlike {@link LockTable#isKeyLockedByOther}, it ignores the intentions on a whole index. */
+    /** Unlike {@link LockTable#isKeyLockedByOther}, it ignores the intentions on a whole index, and the holders in {@link ExclusionLocks#CONFLICT_MODE}. */
     private boolean isDirectlyLockedByOther(byte[] key, long sessionId) {
-        return LockKeys.isTableKey(key)
-                ? locks.isLockedByOther(new RowLock(Arrays.copyOf(key, key.length + 1), RowLockMode.UPDATE), sessionId)
-                : locks.isKeyLockedByOther(key, sessionId);
+        return locks.isLockedByOther(
+                LockKeys.isTableKey(key)
+                        ? new RowLock(Arrays.copyOf(key, key.length + 1), RowLockMode.UPDATE)
+                        : new RowLock(key, ExclusionLocks.CONFLICT_MODE),
+                sessionId);
     }
 
     private static boolean hasExcludedEntry(StoreReader entries, byte[] lockedKey, RowChanges changes) {

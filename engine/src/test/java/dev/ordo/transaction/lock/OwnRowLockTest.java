@@ -1,14 +1,15 @@
 package dev.ordo.transaction.lock;
 
-import static dev.ordo.sql.ExpectedFailure.assertStillFails;
 import static dev.ordo.testkit.TestClient.catchError;
 import static dev.ordo.testkit.TestClient.readRows;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 
+import com.sun.management.ThreadMXBean;
 import dev.ordo.statemachine.message.Message;
 import dev.ordo.testkit.TestClient;
 import dev.ordo.transaction.client.RowLockPolicy;
+import java.lang.management.ManagementFactory;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -294,10 +295,59 @@ class OwnRowLockTest extends ClusterLockFixture {
         cluster.settle();
         TestClient competitor = connect(3, RowLockPolicy.FAIL);
 
-        assertStillFails(
-                "row lock on public.claims",
-                () -> assertThatCode(() -> competitor.run(INSERT_CLAIM.formatted(3, "7, '[50,60)'")))
-                        .doesNotThrowAnyException());
+        assertThatCode(() -> competitor.run(INSERT_CLAIM.formatted(3, "7, '[50,60)'")))
+                .doesNotThrowAnyException();
+        assertThat(catchError(() -> competitor.run(INSERT_CLAIM.formatted(4, "7, '[1,3)'"))))
+                .hasMessageContaining("row lock");
+    }
+
+    @Test
+    void disjointInsertionsThatWaitForOneExclusionKeyDoNotExcludeEachOther() {
+        createClaims(NO_OVERLAP);
+        TestClient holder = connect(1, RowLockPolicy.FAIL);
+        holder.execute(INSERT_CLAIM.formatted(1, "7, '[1,100)'"));
+        holder.execute(LOCK_CLAIM, 1);
+        cluster.settle();
+        TestClient first = connect(2, RowLockPolicy.WAIT);
+        TestClient second = connect(3, RowLockPolicy.WAIT);
+        String firstInsert = INSERT_CLAIM.formatted(2, "7, '[1,2)'");
+        String secondInsert = INSERT_CLAIM.formatted(3, "7, '[50,60)'");
+        startLocking(first, firstInsert);
+        startLocking(second, secondInsert);
+        cluster.settle();
+        holder.rollback();
+
+        first.execute(firstInsert);
+        second.execute(secondInsert);
+
+        assertThat(second.commit()).isLessThan(first.commit());
+    }
+
+    /** The statements conflict with both holders in opposite orders, and not with each other. */
+    @Test
+    void insertionsThatWaitForTwoExclusionKeysDoNotDeadlock() {
+        createClaims(NO_OVERLAP);
+        List<TestClient> holders = List.of(connect(1, RowLockPolicy.FAIL), connect(1, RowLockPolicy.FAIL));
+        List<TestClient> inserters = List.of(connect(2, RowLockPolicy.WAIT), connect(3, RowLockPolicy.WAIT));
+        for (int seat = 0; seat < 2; seat++) {
+            holders.get(seat).execute(INSERT_CLAIM.formatted(seat, seat + ", '[1,100)'"));
+            holders.get(seat).execute(LOCK_CLAIM, seat);
+        }
+        cluster.settle();
+        List<String> inserts = List.of(
+                "INSERT INTO claims VALUES (2, 0, '[1,2)'), (3, 1, '[1,2)')",
+                "INSERT INTO claims VALUES (4, 1, '[5,6)'), (5, 0, '[5,6)')");
+        for (int index = 0; index < 2; index++) {
+            startLocking(inserters.get(index), inserts.get(index));
+        }
+        cluster.settle();
+        holders.forEach(TestClient::rollback);
+
+        for (int index = 0; index < 2; index++) {
+            assertThat(inserters.get(index).execute(inserts.get(index)).getRowCount())
+                    .isEqualTo(2);
+            inserters.get(index).commit();
+        }
     }
 
     @Test
@@ -315,6 +365,43 @@ class OwnRowLockTest extends ClusterLockFixture {
         assertThat(catchError(() -> competitor.run(insert))).hasMessageContaining("row lock");
         competitor.run(INSERT_CLAIM.formatted(302, "8, '[300,400)'"));
         assertThat(holder.commit()).isPositive();
+    }
+
+    /** Allocation counts the work independently of the machine's load. The virtual cluster applies on the calling thread. */
+    @Test
+    void loadBesideLockedExclusionKeysDoesNotDecodeThemForEachRow() {
+        createClaims(NO_OVERLAP);
+        String insert = "INSERT INTO claims SELECT n, 7, int4range(n, n + 1) FROM generate_series(%d, %d) n";
+        runSchemaChange(insert.formatted(1000, 1000));
+        TestClient holder = connect(1, RowLockPolicy.FAIL);
+        holder.execute(insert.formatted(1, 250));
+        long unlockedByteCount = measureAllocatedBytes(insert.formatted(2001, 3000));
+        holder.execute("SELECT FROM claims WHERE id <= 250 FOR UPDATE");
+
+        assertThat(measureAllocatedBytes(insert.formatted(3001, 4000))).isLessThan(2 * unlockedByteCount);
+        assertThat(holder.commit()).isPositive();
+    }
+
+    private long measureAllocatedBytes(String update) {
+        ThreadMXBean threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+        long startByteCount = threads.getCurrentThreadAllocatedBytes();
+        cluster.connect(2).run(update);
+        cluster.settle();
+        return threads.getCurrentThreadAllocatedBytes() - startByteCount;
+    }
+
+    @Test
+    void wideExclusionKeyBeforeNarrowOnesStillExcludes() {
+        createClaims(NO_OVERLAP + " INITIALLY DEFERRED");
+        TestClient holder = connect(1, RowLockPolicy.FAIL);
+        holder.execute("INSERT INTO claims VALUES (1, 7, '[1,100)'), (2, 7, '[2,3)'), (3, 7, '[4,5)')");
+        holder.execute("SELECT FROM claims FOR UPDATE");
+        String insert = INSERT_CLAIM.formatted(4, "7, '[50,60)'");
+
+        assertThat(catchError(() -> cluster.connect(2).run(insert))).hasMessageContaining("row lock");
+        holder.rollback();
+        cluster.settle();
+        assertThatCode(() -> cluster.connect(2).run(insert)).doesNotThrowAnyException();
     }
 
     private void createClaims(String constraint) {

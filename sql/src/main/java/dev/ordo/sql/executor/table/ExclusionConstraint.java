@@ -162,9 +162,27 @@ public final class ExclusionConstraint extends EntryConstraint {
                             .toByteArray();
         }
 
+        public ExclusionConstraint getConstraint() {
+            return ExclusionConstraint.this;
+        }
+
+        public boolean isOwnKey(byte[] otherKey) {
+            return Arrays.equals(otherKey, entryKey);
+        }
+
+        /** Returns a bound that precedes the {@link #getUpperBound} of every conflicting entry. */
+        public Range.Bound getLowerBound() {
+            return range == null ? Range.Bound.BELOW_ALL : range.lower();
+        }
+
+        /** Returns the upper bound of the range in other by which the entries are sorted, or the greatest bound if they have none. */
+        public Range.Bound getUpperBound(Object[] other) {
+            return isSortedByRange ? ((Range) other[equalityKeyCount]).upper() : Range.Bound.ABOVE_ALL;
+        }
+
         /** Returns the values of otherKey, or null if it has a null or is the entry itself. */
         public Object @Nullable [] decodeOther(byte[] otherKey) {
-            return Arrays.equals(otherKey, entryKey) ? null : decodeValues(otherKey);
+            return isOwnKey(otherKey) ? null : decodeValues(otherKey);
         }
 
         /** other has the values of an entry in [start, end). */
@@ -181,7 +199,7 @@ public final class ExclusionConstraint extends EntryConstraint {
     }
 
     /** Returns null if a value is null. */
-    private Object @Nullable [] decodeValues(byte[] entryKey) {
+    public Object @Nullable [] decodeValues(byte[] entryKey) {
         ByteReader in = new ByteReader(entryKey);
         in.skip(indexPrefix.length);
         Object[] values = new Object[index.keys().size()];
