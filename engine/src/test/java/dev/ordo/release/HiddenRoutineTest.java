@@ -2,8 +2,10 @@ package dev.ordo.release;
 
 import static dev.ordo.testkit.TestClient.catchError;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import dev.ordo.sql.ExpectedFailure;
 import dev.ordo.sql.catalog.Index;
 import dev.ordo.sql.catalog.Table;
 import dev.ordo.statemachine.catalog.CatalogCertifier;
@@ -71,6 +73,73 @@ class HiddenRoutineTest {
         client.searchPath = List.of();
         assertThat(catchError(() -> client.run("SELECT sales.search_key('ü')")).code())
                 .isEqualTo("42725");
+    }
+
+    @Test
+    void wrapperWithTheNameOfTheBuiltinFunctionDoesNotCallItself() {
+        TestClient client = new VirtualCluster(1, 6).connect(1);
+        client.run("CREATE SCHEMA util");
+        for (String type : List.of("text", "varchar")) {
+            client.run("CREATE FUNCTION util.unaccent(%s) RETURNS text IMMUTABLE LANGUAGE sql AS 'SELECT unaccent($1)'"
+                    .formatted(type));
+        }
+        client.run("CREATE FUNCTION util.fold(text) RETURNS text IMMUTABLE LANGUAGE sql AS 'SELECT unaccent($1)'");
+
+        for (List<String> path : List.of(List.of("public"), List.<String>of())) {
+            client.searchPath = path;
+            assertThat(client.run("SELECT util.unaccent('ü'::text), util.unaccent('ü'::varchar), util.fold('ü')"))
+                    .containsExactly("u,u,u");
+        }
+    }
+
+    @Test
+    void overloadKeepsCallingTheUsersRoutineUnderAnEmptySearchPath() {
+        TestClient client = createStations(6);
+        client.run("CREATE FUNCTION unaccent(text, int) RETURNS text IMMUTABLE LANGUAGE sql AS 'SELECT unaccent($1)'");
+        client.searchPath = List.of();
+        assertThat(client.run("SELECT public.unaccent('ü', 1)")).containsExactly("ue");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"pg_catalog, Zurich", "public, Zuerich"})
+    void finalizationRequiresAQualifiedCallInAPartitionKey(String schemaName, String key) {
+        VirtualCluster cluster = new VirtualCluster(1, 5);
+        TestClient client = createStations(cluster);
+        client.run("CREATE TABLE stops (name text) PARTITION BY LIST (search_key(name))");
+        client.run("CREATE TABLE main_stops PARTITION OF stops FOR VALUES IN ('%s')".formatted(key));
+        client.run("CREATE TABLE depots (name text, key text GENERATED ALWAYS AS (search_key(name)) STORED)");
+        client.searchPath = List.of(schemaName);
+        client.run("INSERT INTO public.stops VALUES ('Zürich')");
+        client.searchPath = List.of("public");
+        String listCalls = "SELECT object_name FROM ordo_outdated_definitions WHERE problem = 'ambiguous call'";
+        String finalization = "SELECT ordo_finalize_upgrade()";
+
+        assertThat(client.run(listCalls)).containsExactlyInAnyOrder("stops", "depots");
+        assertThatThrownBy(() -> client.queryOnWorker(finalization)).hasMessageContaining("public.search_key");
+
+        client.run(
+                "CREATE OR REPLACE FUNCTION search_key(text) RETURNS text IMMUTABLE LANGUAGE sql AS 'SELECT %s.unaccent($1) -- unaccent(text)'"
+                        .formatted(schemaName));
+        assertThat(client.run(listCalls)).isEmpty();
+        // The virtual sites announce version 5 until finalizeUpgrade.
+        assertThatThrownBy(() -> client.queryOnWorker(finalization)).hasMessageContaining("not all sites support");
+        cluster.finalizeUpgrade();
+        assertThat(client.run("SELECT name FROM stops WHERE search_key(name) = '%s'".formatted(key)))
+                .containsExactly("Zürich");
+    }
+
+    @Test
+    void generatedValueKeepsItsFunctionAtTheFinalization() {
+        VirtualCluster cluster = new VirtualCluster(1, 5);
+        TestClient client = createStations(cluster);
+        client.run("CREATE TABLE depots (name text, key text GENERATED ALWAYS AS (search_key(name)) STORED)");
+        client.searchPath = List.of("pg_catalog");
+        client.run("INSERT INTO public.depots VALUES ('Zürich')");
+        cluster.finalizeUpgrade();
+        List<String> rows = client.run("SELECT key, public.search_key(name) FROM public.depots");
+
+        ExpectedFailure.assertStillFails(
+                "Zurich,Zuerich", () -> assertThat(rows).containsExactly("Zurich,Zurich"));
     }
 
     @Test

@@ -3,6 +3,8 @@ package dev.ordo.engine.system;
 import dev.ordo.coordinator.Scheduler;
 import dev.ordo.coordinator.commit.Futures;
 import dev.ordo.coordinator.consistency.LeaseKeeper;
+import dev.ordo.sql.catalog.Catalog;
+import dev.ordo.sql.catalog.FunctionRevisions;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
 import dev.ordo.sql.legacy.TextDefinitions;
@@ -40,7 +42,9 @@ public record ClusterAdministration(
     long finalizeUpgrade() {
         int version = ClusterVersion.SUPPORTED;
         // Each site does this in the background from its start, so the others have finished about when this one has.
-        TextDefinitions.bindAll(database.loadLatestCatalog(BlockingMode.BLOCKING), () -> false);
+        Catalog catalog = database.loadLatestCatalog(BlockingMode.BLOCKING);
+        TextDefinitions.bindAll(catalog, () -> false);
+        FunctionRevisions.checkPartitionKeys(catalog);
         if (database.getClusterVersion() < ClusterVersion.EXPLICIT_FINALIZATION
                 || !((Outcome.Answer) applyMessage(new Message.FinalizeUpgrade(version))).value()) {
             throw new SqlException(

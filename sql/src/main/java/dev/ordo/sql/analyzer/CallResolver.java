@@ -95,7 +95,7 @@ final class CallResolver {
                         .allMatch(schema -> schema.isEmpty() || schema.equals("pg_catalog"))) {
             List<Routine> namesakes =
                     catalog.getRoutines(call.name(), catalog.getDefinitionSearchPath(caller.schemaOid()));
-            if (!namesakes.isEmpty()) {
+            if (ReachableRoutines.hasImplementation(namesakes)) {
                 throw SqlException.format(
                                 SqlState.AMBIGUOUS_FUNCTION,
                                 "function %s in the body of %s is not unique",

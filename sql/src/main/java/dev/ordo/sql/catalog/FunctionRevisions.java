@@ -4,11 +4,14 @@ import com.google.common.base.Ascii;
 import dev.ordo.sql.bound.BoundExpression;
 import dev.ordo.sql.bound.BoundTrees;
 import dev.ordo.sql.error.SqlException;
+import dev.ordo.sql.error.SqlState;
 import dev.ordo.sql.parser.Lexer;
 import dev.ordo.sql.parser.Token;
 import dev.ordo.sql.type.Casts;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
 
@@ -118,6 +121,39 @@ public final class FunctionRevisions {
                 || (quotedRoutines.stream().anyMatch(FunctionRevisions::hasChangedCall)
                         && CHANGES.stream().noneMatch(change -> change.affectsIndex(index, catalog)))
                 || hasChangeBehindView(index, code, catalog);
+    }
+
+    /**
+     * Returns the routines of the partition key of table, and with includesGenerations also of its generated columns, in which the
+     * finalization of cluster version 6 can change a call. Only the operator knows which function the writers' search paths selected.
+     */
+    public static List<Routine> listAmbiguousCallers(Table table, boolean includesGenerations, Catalog catalog) {
+        List<StoredTree> expressions = new ArrayList<>(
+                table.partitionKey() == null ? List.of() : table.partitionKey().listExpressions());
+        if (includesGenerations) {
+            table.columns().stream()
+                    .map(Column::generation)
+                    .filter(Objects::nonNull)
+                    .forEach(expressions::add);
+        }
+        return expressions.isEmpty() || !catalog.hasVersion5Semantics()
+                ? List.of()
+                : ReachableRoutines.listCallersOfSiblings(expressions, catalog);
+    }
+
+    /** Raises 55000 if the finalization of cluster version 6 could leave rows outside the partitions of their keys. */
+    public static void checkPartitionKeys(Catalog catalog) {
+        for (Table table : catalog.getObjects(Table.class)) {
+            List<Routine> callers = listAmbiguousCallers(table, false, catalog);
+            if (!callers.isEmpty()) {
+                throw SqlException.format(
+                                SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+                                "the finalization could change function %s in the partition key of %s",
+                                catalog.getQualifiedName(callers.getFirst()),
+                                catalog.getQualifiedName(table))
+                        .withHint("Correct each ambiguous call that ordo_outdated_definitions lists.");
+            }
+        }
     }
 
     /** Returns whether a correction can affect a part of code that index reaches only through a view. */

@@ -1,5 +1,7 @@
 package dev.ordo.sql.catalog;
 
+import dev.ordo.sql.error.SqlException;
+import dev.ordo.sql.parser.Lexer;
 import dev.ordo.sql.parser.Token;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -7,6 +9,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 
 /** A name that is followed by a list in parentheses, in the tokens of a quoted body. {@code AT TIME ZONE} is a call of timezone. */
 record QuotedCall(String name, List<List<Token>> arguments) {
@@ -40,6 +43,21 @@ record QuotedCall(String name, List<List<Token>> arguments) {
             }
         }
         return calls;
+    }
+
+    /** Returns whether the quoted body of routine has a call of name without a schema. */
+    static boolean hasUnqualifiedCall(Routine routine, String name) {
+        List<Token> tokens;
+        try {
+            tokens = Lexer.tokenize(routine.body());
+        } catch (SqlException _) {
+            return false; // It cannot run.
+        }
+        return IntStream.range(1, tokens.size() - 1)
+                .anyMatch(index -> tokens.get(index).isLabel()
+                        && tokens.get(index).text().equals(name)
+                        && tokens.get(index + 1).is("(")
+                        && !tokens.get(index - 1).is("."));
     }
 
     private boolean isSeparator(Token token) {

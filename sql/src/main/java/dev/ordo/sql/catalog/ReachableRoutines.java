@@ -49,10 +49,15 @@ public final class ReachableRoutines {
 
     /** Returns the routines that the expressions of index can run, and with followsViews the views that they can read. */
     static List<SchemaObject> listCodeOfIndex(Index index, boolean followsViews, Catalog catalog) {
+        return listCodeOfExpressions(index.getExpressions(), followsViews, catalog);
+    }
+
+    private static List<SchemaObject> listCodeOfExpressions(
+            List<StoredTree> expressions, boolean followsViews, Catalog catalog) {
         Function<Routine, List<SchemaObject>> namedObjects =
                 createNameSearch(() -> followsViews ? catalog.getObjects(View.class) : List.of(), catalog);
         return listFrom(
-                listDependencies(index.getExpressions(), catalog),
+                listDependencies(expressions, catalog),
                 object -> object instanceof Routine || (followsViews && object instanceof View),
                 object -> object instanceof Routine routine ? namedObjects.apply(routine) : List.of(),
                 catalog);
@@ -288,13 +293,35 @@ public final class ReachableRoutines {
         if (caller.searchPath() != null || !ExtensionFunctions.NAMES.contains(name)) {
             return List.of();
         }
-        return catalog
-                .getRoutines(
-                        new QualifiedName(catalog.getSchema(caller.schemaOid()).name(), name), List.of())
-                .stream()
-                .filter(routine ->
-                        routine.header().ownerOid() == caller.header().ownerOid()
+        List<Routine> siblings =
+                catalog
+                        .getRoutines(
+                                new QualifiedName(
+                                        catalog.getSchema(caller.schemaOid()).name(), name),
+                                List.of())
+                        .stream()
+                        .filter(routine -> routine.header().ownerOid()
+                                        == caller.header().ownerOid()
                                 || catalog.getRole(routine.header().ownerOid()).isSuperuser())
+                        .toList();
+        return hasImplementation(siblings) ? siblings : List.of();
+    }
+
+    /**
+     * Returns whether one of the overloads of a built-in function's name does not call that name. Otherwise they are wrappers of the
+     * built-in function, which would call themselves if they replaced it.
+     */
+    public static boolean hasImplementation(List<Routine> overloads) {
+        return overloads.stream().anyMatch(routine -> !QuotedCall.hasUnqualifiedCall(routine, routine.name()));
+    }
+
+    /** Returns the routines that expressions can run, and in which {@link #listSiblingsOfBuiltin} can change a call. */
+    public static List<Routine> listCallersOfSiblings(List<StoredTree> expressions, Catalog catalog) {
+        return selectRoutines(listCodeOfExpressions(expressions, true, catalog)).stream()
+                .filter(routine -> ExtensionFunctions.NAMES.stream()
+                        .anyMatch(name ->
+                                !listSiblingsOfBuiltin(routine, name, catalog).isEmpty()
+                                        && QuotedCall.hasUnqualifiedCall(routine, name)))
                 .toList();
     }
 

@@ -9,6 +9,7 @@ import dev.ordo.sql.catalog.Routine;
 import dev.ordo.sql.catalog.SchemaObject;
 import dev.ordo.sql.catalog.StoredTree;
 import dev.ordo.sql.catalog.SystemRelation;
+import dev.ordo.sql.catalog.Table;
 import dev.ordo.sql.catalog.TableIndex;
 import dev.ordo.sql.catalog.View;
 import dev.ordo.sql.type.SqlType;
@@ -74,6 +75,16 @@ final class OutdatedDefinitions {
                                 object.oid(),
                                 "ambiguous view",
                                 "If release 0.3.0 has stored it, and a subquery had an outer table's *, define it again with qualified column names."));
+            }
+            if (object instanceof Table table) {
+                for (Routine caller : FunctionRevisions.listAmbiguousCallers(table, true, catalog)) {
+                    entries.add(new Entry(
+                            regType,
+                            object.oid(),
+                            "ambiguous call",
+                            "Function %s calls a name that both pg_catalog and its own schema have. Qualify it with the schema that the table's writers have used."
+                                    .formatted(catalog.getQualifiedName(caller))));
+                }
             }
             for (StoredTree tree : object.listTrees()) {
                 if (tree.decode(catalog) instanceof InvalidDefinition invalid) {
