@@ -13,6 +13,6 @@ The same loads now have no answer after 2.5 s, and the four clients are refused 
 
 Failed attempt: one count for the whole queue. Costlier waiters timed out before it reached their cost, and each cheap one at the head reset it.
 
-Cost: beside a job's backlog, cheaper updates get about half of the cores, and less if the job's statements take over 250 ms. Their excess gets 53000.
+Cost: beside a job's backlog, cheaper updates get [about half of the cores](job-backlog-refuses-cheap-updates.md). Their excess gets 53000.
 
 Test: `CostlyUpdateLimiterTest.grantsTheOldestWaiterAfterALimitedAmountOfCheaperWork`, `grantsAStatementWhoseEarlierWaitersWerePassed` and `keepsAHighCostForLongerThanOneExecutionTakes`.

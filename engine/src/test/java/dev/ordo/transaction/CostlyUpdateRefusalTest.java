@@ -139,10 +139,10 @@ class CostlyUpdateRefusalTest {
         }
     }
 
-    /** Queues enough updates that the expiry of their permits leaves an overload for 10 s. */
+    /** Queues enough updates that the expiry of their permits leaves an overload for 10 s. At 100 ms, cheaper ones would run beside them. */
     private void queueOtherUpdates(CostlyUpdateLimiter limiter, ExecutorService threads) throws InterruptedException {
-        limiter.recordCost(OTHER_STATEMENT_HASH, Duration.ofSeconds(1).toNanos());
-        int updateCount = 32 + 6 * Runtime.getRuntime().availableProcessors();
+        limiter.recordCost(OTHER_STATEMENT_HASH, Duration.ofMillis(99).toNanos());
+        int updateCount = 32 + 11 * (Runtime.getRuntime().availableProcessors() + 1);
         Semaphore queued = new Semaphore(0);
         for (int index = 0; index < updateCount; index++) {
             threads.execute(() -> {

@@ -7,6 +7,7 @@ import java.util.HashSet;
 import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.SequencedSet;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
@@ -29,6 +30,9 @@ public final class CostlyUpdateLimiter {
     /** A costlier statement is a batch job, which no queue would bring within the bound on an answer. */
     private static final long MAX_COST_NANOS = TimeUnit.SECONDS.toNanos(1);
 
+    /** Busy cores raise an execution's CPU time by less than this factor. Such an execution renews a cost even above {@link #MAX_COST_NANOS}. */
+    private static final int MAX_SLOWDOWN_FACTOR = 2;
+
     /** An update that runs for this long beyond its cost is waiting, or is costlier than expected, and no longer counts. */
     private static final long PERMIT_LIFETIME_NANOS = TimeUnit.SECONDS.toNanos(1);
 
@@ -37,6 +41,9 @@ public final class CostlyUpdateLimiter {
 
     /** A cost lives longer by this multiple of itself, since the next execution shares its core and so takes longer. */
     private static final int COST_LIFETIME_FACTOR = 3;
+
+    /** Beside cheaper updates, an execution of up to {@link #MAX_COST_NANOS} completes within this time. */
+    private static final long MAX_SHARED_EXECUTION_NANOS = TimeUnit.SECONDS.toNanos(5);
 
     /** While the queue drains in time, a wait may exceed its timeout by this, less twice the expected execution time. */
     private static final long MAX_EXTENSION_NANOS = TimeUnit.MILLISECONDS.toNanos(800);
@@ -63,11 +70,14 @@ public final class CostlyUpdateLimiter {
         private final Thread thread = Thread.currentThread();
         private final int statementHash;
         private long weightNanos;
-        private long expiryNanos;
+        private long lifetimeNanos;
         private long grantNanos;
 
         /** {@link CostlyUpdateLimiter#grantCount} when it was enqueued. */
         private long initialGrantCount;
+
+        /** {@link CostlyUpdateLimiter#excessGrantCount} when it was enqueued. */
+        private long initialExcessGrantCount;
 
         private volatile boolean isGranted;
 
@@ -94,6 +104,12 @@ public final class CostlyUpdateLimiter {
     private final Map<Integer, Long> grantedNanosByStatement = new HashMap<>();
     private long grantedNanos;
     private long grantCount;
+
+    /** The grants of {@link #grantPermitsBeyondCapacity}. */
+    private long excessGrantCount;
+
+    /** The granted permits and the expired ones that are not released yet. */
+    private final Set<Permit> runningPermits = new HashSet<>();
 
     /** By slot: the weight that has passed the statement's oldest waiters since its last grant. One waiter may time out before that suffices. */
     private final long[] bypassNanos = new long[SLOT_COUNT];
@@ -126,6 +142,9 @@ public final class CostlyUpdateLimiter {
     public void recordCost(int statementHash, long cpuNanos) {
         long previousNanos = hasRecentLimitedCost(statementHash) ? findCostNanos(statementHash) : 0;
         if (previousNanos > 0 && cpuNanos > MAX_COST_NANOS) {
+            if (cpuNanos < MAX_SLOWDOWN_FACTOR * previousNanos) {
+                completionNanos.set(statementHash & (SLOT_COUNT - 1), clock.getAsLong());
+            }
             return; // One long execution among limited ones does not make the statement a batch job.
         }
         long costNanos = Math.max(cpuNanos, previousNanos - (previousNanos - cpuNanos) / COST_DECAY_DIVISOR);
@@ -224,21 +243,40 @@ public final class CostlyUpdateLimiter {
 
     /** A statement without a recent cost may be a batch job, and a few clients, such as a parallel import, are slowed by the wait itself. */
     private synchronized boolean tryGrantAfterTimeout(Permit permit) {
-        if (!permit.isGranted && (!isOverloaded || !hasRecentLimitedCost(permit.statementHash))) {
+        if (!permit.isGranted && (!isOverloaded || mayBeBatchJob(permit))) {
             grantPermit(permit);
         }
         return permit.isGranted;
     }
 
+    /** Where cheaper updates have slowed a statement's executions, the lack of a recent completion does not indicate a batch job. */
+    private boolean mayBeBatchJob(Permit permit) {
+        if (hasRecentLimitedCost(permit.statementHash)) {
+            return false;
+        }
+        long costNanos = findCostNanos(permit.statementHash);
+        if (excessGrantCount == permit.initialExcessGrantCount || (costNanos >= 0 && !isLimited(costNanos))) {
+            return true;
+        }
+        long nowNanos = clock.getAsLong();
+        OptionalLong maxRunningNanos = runningPermits.stream()
+                .filter(runningPermit -> runningPermit.statementHash == permit.statementHash)
+                .mapToLong(runningPermit -> nowNanos - runningPermit.grantNanos)
+                .max();
+        return maxRunningNanos.isEmpty() || maxRunningNanos.getAsLong() >= MAX_SHARED_EXECUTION_NANOS;
+    }
+
     private synchronized void enqueuePermit(Permit permit) {
         isOverloaded = (isOverloaded && !waitingPermits.isEmpty()) || waitingPermits.size() + 1 >= minWaitingCount;
         permit.initialGrantCount = grantCount;
+        permit.initialExcessGrantCount = excessGrantCount;
         waitingPermits.add(permit);
         grantPermits();
     }
 
     private synchronized void removePermit(Permit permit) {
         waitingPermits.remove(permit);
+        runningPermits.remove(permit);
         if (grantedPermits.remove(permit)) {
             addGrantedNanos(permit.statementHash, -permit.weightNanos);
             lastHoldNanos = clock.getAsLong() - permit.grantNanos;
@@ -250,7 +288,9 @@ public final class CostlyUpdateLimiter {
         long nowNanos = clock.getAsLong();
         for (Iterator<Permit> permits = grantedPermits.iterator(); permits.hasNext(); ) {
             Permit permit = permits.next();
-            if (nowNanos - permit.expiryNanos >= 0) {
+            // Beside cheaper updates it has half of a core. An early expiry would add threads, and slow it further.
+            int slowdownFactor = excessGrantCount == permit.initialExcessGrantCount ? 1 : 2;
+            if (nowNanos - permit.grantNanos >= slowdownFactor * permit.lifetimeNanos) {
                 permits.remove();
                 addGrantedNanos(permit.statementHash, -permit.weightNanos);
             }
@@ -267,10 +307,29 @@ public final class CostlyUpdateLimiter {
             if (!permit.equals(oldestPermit)) {
                 bypassNanos[oldestPermit.statementHash & (SLOT_COUNT - 1)] += permit.weightNanos;
             }
-            if (!permit.thread.equals(Thread.currentThread())) {
-                LockSupport.unpark(permit.thread);
-            }
         }
+        grantPermitsBeyondCapacity();
+    }
+
+    /**
+     * Lets one cheaper update run beside each that has a whole core. Those hold the capacity for up to seconds, and exceed it if they
+     * were granted at their timeout. With equal numbers of threads, each kind gets half of the cores.
+     */
+    private void grantPermitsBeyondCapacity() {
+        while (!waitingPermits.isEmpty() && runningPermits.size() < 2 * countWholeCorePermits()) {
+            Permit permit = selectNextPermit();
+            if (computeWeightNanos(findCostNanos(permit.statementHash)) == NANOS_PER_CORE) {
+                return;
+            }
+            grantPermit(permit);
+            excessGrantCount++;
+        }
+    }
+
+    private long countWholeCorePermits() {
+        return runningPermits.stream()
+                .filter(permit -> permit.weightNanos == NANOS_PER_CORE)
+                .count();
     }
 
     /** Without this bound, some cheaper statement would always have a smaller share than a costly one. */
@@ -313,11 +372,15 @@ public final class CostlyUpdateLimiter {
         long costNanos = findCostNanos(permit.statementHash);
         permit.weightNanos = computeWeightNanos(costNanos);
         permit.grantNanos = clock.getAsLong();
-        permit.expiryNanos = permit.grantNanos + PERMIT_LIFETIME_NANOS + Math.clamp(costNanos, 0, MAX_COST_NANOS);
+        permit.lifetimeNanos = PERMIT_LIFETIME_NANOS + Math.clamp(costNanos, 0, MAX_COST_NANOS);
         waitingPermits.remove(permit);
         grantedPermits.add(permit);
+        runningPermits.add(permit);
         addGrantedNanos(permit.statementHash, permit.weightNanos);
         grantCount++;
         permit.isGranted = true;
+        if (!permit.thread.equals(Thread.currentThread())) {
+            LockSupport.unpark(permit.thread);
+        }
     }
 }
