@@ -44,6 +44,7 @@ import dev.ordo.broadcast.order.Outbox;
 import dev.ordo.broadcast.order.Sequencer;
 import dev.ordo.broadcast.order.Stability;
 import dev.ordo.broadcast.order.Submissions;
+import dev.ordo.broadcast.payload.LostHistoryFilter;
 import dev.ordo.broadcast.payload.PayloadPool;
 import dev.ordo.broadcast.rejoin.ForkDetector;
 import dev.ordo.broadcast.rejoin.Rejoining;
@@ -79,6 +80,7 @@ public final class Broadcast {
     private final DiskQueue disk;
     private final ReplicatedLog log;
     private final PayloadPool pool;
+    private final LostHistoryFilter historyFilter;
     private final Election election;
     private final Delivery delivery;
     private final Outbox outbox;
@@ -131,6 +133,7 @@ public final class Broadcast {
         log = new ReplicatedLog(site, disk, recoveredLog);
         needsLogReset = recoveredLog.needsReset();
         pool = new PayloadPool(site);
+        historyFilter = new LostHistoryFilter(log, pool);
         election = new Election(site, peers, log, disk, vote);
         delivery = new Delivery(site, log, disk, listener, recoveredLog);
         pacing = new BatchPacing(site, peers, log, disk);
@@ -359,6 +362,7 @@ public final class Broadcast {
         if (repair.flush(follower.hasGap())) {
             delayNanos = follower.flush();
         }
+        historyFilter.discardEarlierPayloads();
         delayNanos = Math.min(delayNanos, timestampOrder.flush(pacing.getFactor()));
         delayNanos = Math.min(delayNanos, sequencer.flush(pacing.getFactor()));
         delayNanos = Math.min(delayNanos, pacing.flushWrites());
@@ -441,7 +445,7 @@ public final class Broadcast {
         }
         switch (message) {
             case PayloadRequest request when !SiteSet.contains(log.getRecipientSet(), request.requesterSiteId()) -> {}
-            case Submission submission -> pool.add(submission.payload(), peer.id);
+            case Submission submission -> historyFilter.addPayload(peer, submission.payload());
             case Order order -> {
                 if (election.observeSequencer(peer, order.view())) {
                     peer.recordLastPosition(new LogPosition(order.view(), order.getLastSeqno()));

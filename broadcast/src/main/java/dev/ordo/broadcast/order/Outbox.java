@@ -24,6 +24,9 @@ import org.jspecify.annotations.Nullable;
  * difference is the link's slack, of which at most half is used. Any other frame to a peer takes the held ones with it.
  *
  * <p>Holding a frame is equivalent to a network delay, so a wrong estimate costs only latency.
+ *
+ * <p>Payloads are also held until the peer has reported the view of this site's stable entries, which they may have read. A
+ * deposed sequencer would order them after other entries, and a forced reconfiguration can make its log the order.
  */
 public final class Outbox {
     /** The longest interval between two transmissions to a peer, in multiples of the coalescing interval. */
@@ -40,6 +43,11 @@ public final class Outbox {
         int heldBytes;
         long payloadIntervalNanos;
         long ackIntervalNanos;
+
+        void clearPayloads() {
+            payloadFrames.clear();
+            heldBytes = 0;
+        }
     }
 
     private final LocalSite site;
@@ -102,8 +110,14 @@ public final class Outbox {
         long delayNanos = Long.MAX_VALUE;
         for (Peer peer : peers.getAll()) {
             Link link = links[peer.id];
+            boolean sendsPayloads = !link.payloadFrames.isEmpty() && hasReportedStableView(peer);
+            if (!sendsPayloads
+                    && link.heldBytes > 0
+                    && (!peer.receivesStream() || link.heldBytes > site.settings.maxInFlightBytes())) {
+                link.clearPayloads();
+            }
             long intervalNanos = Math.min(
-                    link.payloadFrames.isEmpty() && link.laneFrame == null ? Long.MAX_VALUE : link.payloadIntervalNanos,
+                    !sendsPayloads && link.laneFrame == null ? Long.MAX_VALUE : link.payloadIntervalNanos,
                     link.ackFrame == null ? Long.MAX_VALUE : link.ackIntervalNanos);
             if (intervalNanos != Long.MAX_VALUE) {
                 // Deadlines are multiples of the interval, so that one wake-up serves all links.
@@ -111,7 +125,7 @@ public final class Outbox {
                         ? 0
                         : (peer.sentNanos / intervalNanos + 1) * intervalNanos - site.getNowNanos();
                 if (remainingNanos <= 0 || peer.hasUnflushedFrames || link.heldBytes >= MAX_HELD_BYTES) {
-                    sendHeldFrames(peer, link);
+                    sendHeldFrames(peer, link, sendsPayloads);
                 } else {
                     delayNanos = Math.min(delayNanos, remainingNanos);
                 }
@@ -121,7 +135,12 @@ public final class Outbox {
         return delayNanos;
     }
 
-    private void sendHeldFrames(Peer peer, Link link) {
+    private boolean hasReportedStableView(Peer peer) {
+        return Math.max(peer.getStanding().view(), peer.lastPosition.view())
+                >= log.getStableState().getView();
+    }
+
+    private void sendHeldFrames(Peer peer, Link link, boolean sendsPayloads) {
         if (link.ackFrame != null) {
             peers.sendFrame(peer, Channel.CONTROL, link.ackFrame);
             link.ackFrame = null;
@@ -130,9 +149,10 @@ public final class Outbox {
             peers.sendFrame(peer, Channel.CONTROL, link.laneFrame);
             link.laneFrame = null;
         }
-        link.payloadFrames.forEach(frame -> peers.sendFrame(peer, Channel.PAYLOAD, frame));
-        link.payloadFrames.clear();
-        link.heldBytes = 0;
+        if (sendsPayloads) {
+            link.payloadFrames.forEach(frame -> peers.sendFrame(peer, Channel.PAYLOAD, frame));
+            link.clearPayloads();
+        }
     }
 
     private void estimateIntervals(List<Stamper> stampers) {

@@ -192,6 +192,10 @@ public final class PayloadPool {
         }
     }
 
+    void discardPeerPayloads() {
+        queues.stream().filter(queue -> queue.originSiteId != site.id).forEach(OriginQueue::clear);
+    }
+
     /** Forgets the assignments, which a new view may not keep. */
     public void forgetOrdered() {
         queues.forEach(OriginQueue::forgetOrdered);
