@@ -12,6 +12,6 @@ Cause: the apply thread waited at each `Configuration` until the site's own log 
 Fix: the steps of a takeover are applied once a majority has synced them, like commits. `MembershipRecorder` waits for the log on its own thread.
 Acks and votes still wait for the site's own disk, and the store still writes nothing that the log lacks.
 
-Cost: none measured. Adding, promoting or removing a site still waits for each site's own disk, as [documented](../../docs/internals/broadcast.md#a-slow-disk).
+Cost: none measured. Removing a site still waits for each site's own disk, as [documented](../../docs/internals/broadcast.md#a-slow-disk).
 
 Test: `ApplyPipelineTest.appliesTheStepsOfATakeoverBeyondTheLog` and `MembershipRecorderTest.writesOnlyWhatTheLogHolds`.

@@ -223,6 +223,23 @@ class ApplyPipelineTest {
         pipeline.close();
     }
 
+    @Test
+    void appliesTheAdditionAndPromotionOfASiteBeyondTheLog() {
+        Configuration added = new Configuration(1, List.of(new Configuration.Site(1, true, ""))).putSite(2, "");
+        Configuration promoted = added.replaceSite(new Configuration.Site(2, true, ""));
+        long seqno = 2;
+        for (Configuration next : List.of(added, promoted, promoted.removeSite(2))) {
+            pipeline.deliverOptimistic(new Entry(++seqno, 0, 0, next));
+        }
+        pipeline.deliverUniform(5);
+
+        waitForPublication(4);
+        flushFor(Duration.ofMillis(100));
+        assertThat(store.getPublishedSeqno()).as("before the removal").isEqualTo(4);
+        assertThat(store.getFlushedSeqno()).isEqualTo(1);
+        pipeline.close();
+    }
+
     /** A store that has failed on a full disk stops the log, so only a restart ends this wait. */
     @Test
     void reportsStoreFailureWhileWaitingForTheLog() {
