@@ -20,8 +20,8 @@ public final class LastBackupFile {
 
     private LastBackupFile() {}
 
-    /** Only logs a failure, because a backup must succeed on a full data disk. */
-    public static void recordBackup(Path dataDirectory, Backup.Summary backup) {
+    /** Only logs a failure, because a backup must succeed on a full data disk. All calls share one temporary file. */
+    public static synchronized void recordBackup(Path dataDirectory, Backup.Summary backup) {
         long timeSeconds = Instant.parse(backup.createdAt()).getEpochSecond();
         try {
             StateFile.writePortable(
