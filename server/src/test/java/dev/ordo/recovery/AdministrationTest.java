@@ -200,6 +200,29 @@ class AdministrationTest {
                 .until(() -> execute(site, "SELECT passenger FROM bookings"), "current"::equals);
     }
 
+    /** A replica that exited instead would serve the row again after its restart. */
+    @Test
+    void outvotedReplicaStopsServingWhileItCannotMarkItsStore() throws Exception {
+        int replicaId = 64;
+        startSites(1);
+        sites.addSite(replicaId);
+        sites.startAll();
+        loseUpdateAt(replicaId);
+        Path obstacle = Files.createDirectory(getDirectories(replicaId).getDeletionMarker());
+
+        assertThat(verifySitesAt(1)).containsExactly(Verdict.MATCH, Verdict.DIFFERS);
+
+        SiteConfiguration replica = sites.getConfiguration(replicaId);
+        await().atMost(TestSites.TIMEOUT)
+                .untilAsserted(() -> assertThatThrownBy(
+                                () -> execute(replica, "SET ordo.read_mode = stale", "SELECT passenger FROM bookings"))
+                        .isInstanceOf(SQLException.class));
+        Files.delete(obstacle);
+        await().atMost(TestSites.TIMEOUT)
+                .ignoreExceptions()
+                .until(() -> execute(replica, "SELECT passenger FROM bookings"), "current"::equals);
+    }
+
     @Test
     void servesNoRowThatChangedBeforeItsChecksum() throws Exception {
         startSites(1);

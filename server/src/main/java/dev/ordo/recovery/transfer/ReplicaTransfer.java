@@ -16,6 +16,9 @@ import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Optional;
 import java.util.Queue;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -30,6 +33,10 @@ public final class ReplicaTransfer implements AutoCloseable {
     private final Consumer<String> restartRequester;
     private final Supplier<@Nullable OrderState> appliedState;
     private final Joiner joiner;
+    private final Duration markerRetryDelay;
+    private final AtomicBoolean isDiscarding = new AtomicBoolean();
+    private final ExecutorService retryThread = Executors.newSingleThreadExecutor(
+            Thread.ofPlatform().name("ordo-repair").daemon().factory());
 
     /** Each round of attempts tries the sites of donorIds in order. */
     public ReplicaTransfer(
@@ -42,6 +49,7 @@ public final class ReplicaTransfer implements AutoCloseable {
         this.directories = new StoreDirectories(configuration.getDataDirectory());
         this.restartRequester = restartRequester;
         TransferSettings settings = TransferSettings.createDefault(configuration.get(Setting.TRANSFER_RATE));
+        this.markerRetryDelay = settings.retryDelay();
         this.joiner = new Joiner(
                 new Host(donorIds, settings.retryDelay()),
                 transport,
@@ -59,14 +67,35 @@ public final class ReplicaTransfer implements AutoCloseable {
         return joiner.getProgress() != null;
     }
 
-    /** Restarts the replica without its rows, which are wrong. The sites hold everything that they held. */
+    /**
+     * Restarts the replica without its rows, which are wrong. The sites hold everything that they held. The restart waits until the
+     * disk takes the marker, so the engine must have stopped serving.
+     */
     public void discardStore(String reason) {
+        if (!isDiscarding.getAndSet(true) && !tryDiscardAndRestart(reason)) {
+            retryThread.execute(() -> repeatDiscard(reason));
+        }
+    }
+
+    private void repeatDiscard(String reason) {
+        try {
+            do {
+                Thread.sleep(markerRetryDelay);
+            } while (!tryDiscardAndRestart(reason));
+        } catch (InterruptedException _) {
+            Thread.currentThread().interrupt();
+        }
+    }
+
+    private boolean tryDiscardAndRestart(String reason) {
         try {
             directories.markStoreForDeletion();
         } catch (IOException exception) {
-            throw new UncheckedIOException("cannot mark the store as wrong", exception);
+            LOG.error("Cannot mark the store as wrong, and will try again: {}: {}", reason, exception.toString());
+            return false;
         }
         restartRequester.accept("the replica discards its rows: " + reason);
+        return true;
     }
 
     /** Restarts the replica without its rows, and keeps them: they may hold commits that the sites have lost. */
@@ -82,6 +111,8 @@ public final class ReplicaTransfer implements AutoCloseable {
     @Override
     public void close() {
         joiner.close();
+        retryThread.shutdownNow();
+        retryThread.close();
     }
 
     private final class Host implements JoinerHost {

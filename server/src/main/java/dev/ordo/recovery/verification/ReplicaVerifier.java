@@ -35,6 +35,7 @@ public final class ReplicaVerifier implements AutoCloseable {
 
             @Override
             public void replaceStore(String reason) {
+                engine.stopServing();
                 transfer.discardStore(reason);
             }
 
