@@ -12,4 +12,12 @@ meanwhile.
 Fix: none. The site would have to publish later entries while one index or table is incomplete, and certify and replay against it, or else copy the files of the
 output from a peer. Either needs a new protocol.
 
+Failed attempts: none was built. The first way needs all of these:
+
+- The state digest covers the output. It would have to leave that out, from a new cluster version, or the site could compare no later digest.
+- A later commit that reads or writes the incomplete object must still wait, since its outcome depends on the output. So that way helps only while no site uses the object.
+- Queries, checkpoints, backups and verifications must refuse or await the object, and a restart must find the unfinished build.
+
+The second way is a state transfer that starts because of a build. It needs a rule for when a copy is faster than the computation, and the site still serves nobody while it copies.
+
 Test: `AbsentSiteBuildTest`, which is expected to fail.

@@ -12,6 +12,7 @@ Fix: none. Delete the backup, or the replica's `data/store` before its start.
 
 Failed attempts: none was built. Trusting such a checkpoint brings back the loss of the only copy of a commit, and the donor's release cannot change. Nothing else in it is a proof: its digest
 covers only its last seqno, and a lease's time or a replica's row can be later than the replica's in a history that lacks its last entries.
+Trying the donors of this release first would help during a rolling upgrade, but not while all sites run 0.4.0. It was not built.
 
 Cost: none.
 

@@ -30,4 +30,9 @@ then see a real queue. Raising the priority of the collector, the compilers or t
 
 That model is beyond the bridge's capacity. It receives each payload of the four other sites three times, once for itself and twice to relay, which takes 106% of its time.
 Its random pauses also join to over a second, in which the far sites have no majority. No change of admission can pass that test: keeping half or all of the size in flight during a pause left the far sites
-refusing about as much. One relayed copy for several destinations would remove two thirds of that work. It needs a new message, and was not tried.
+refusing about as much. One relayed copy for several destinations would remove two thirds of that work. It was not tried. It needs:
+
+- a `Relayed` with a set of destinations, from a new cluster version, which the bridge passes on as single ones;
+- an `Outbox` that releases a payload for all peers behind one relay together. It now holds and paces payloads for each peer.
+
+That would not shorten the model's pauses, so the test may still fail.
