@@ -8,6 +8,7 @@ import dev.ordo.statemachine.message.Message;
 import dev.ordo.testkit.TestClient;
 import dev.ordo.transaction.client.RowLockPolicy;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicReference;
@@ -169,6 +170,24 @@ class ShortBatchTest extends ClusterLockFixture {
 
         ExpectedFailure.assertStillFails(
                 "the sale", () -> assertThat(sale.state()).as("the sale").isEqualTo(Future.State.SUCCESS));
+    }
+
+    /** Each sale reads what the other writes, so no order of their commits is serializable once the second has read seat 3 without the first. */
+    @ParameterizedTest
+    @CsvSource({"OFF, 2, false", "FAIL, 1, true"})
+    void eitherTheWorkerOrOneOfTwoDependentSalesFails(
+            RowLockPolicy firstSalePolicy, int expectedSaleCount, boolean workerCommits) {
+        TestClient worker = startWorker("(trip, id)");
+        CompletableFuture<Long> first = startProducer(firstSalePolicy, "SELECT sold FROM seats WHERE id = 4; FREE");
+        CompletableFuture<Long> second =
+                startProducer(RowLockPolicy.FAIL, "SELECT sold FROM seats WHERE id = 3;" + SELL_FOURTH_SEAT);
+        CompletableFuture<Long> batch = worker.startCommit();
+        cluster.runUntil(() -> first.isDone() && second.isDone() && batch.isDone());
+
+        assertThat(List.of(first, second))
+                .filteredOn(sale -> sale.state() == Future.State.SUCCESS)
+                .hasSize(expectedSaleCount);
+        assertThat(batch.state()).isEqualTo(workerCommits ? Future.State.SUCCESS : Future.State.FAILED);
     }
 
     @Test
