@@ -24,10 +24,6 @@ print_site_errors() { grep -h -m1 -A2 -E ' ERROR |fatal error|OutOfMemory' "$dat
 
 run_bench() { "$generator" bench "$1" --data-dir "$data_directory" "${@:2}"; }
 
-run_psql() {
-  PGPASSWORD=$(<"$data_directory/password") psql -q -v ON_ERROR_STOP=1 -h 127.0.0.1 -p $((base_port + 1)) -U ordo "$@"
-}
-
 start_cluster() {
   run_quietly ./ordo cluster start --data-dir "$data_directory" --base-port "$base_port" --sites "${SITE_COUNT:-$1}" "${@:2}"
 }
@@ -116,9 +112,7 @@ measure_sales() {
   run_quietly run_bench load-shop --trains 600 --customers 50000
   run_workload first-free '[a-z_]*free[a-z_]*' 10000 5000 14 8 --workload first-free --first-seat 0
   run_quietly run_bench escrow
-  run_psql -c 'ALTER ROLE ordo SET ordo.row_locks = off'
   run_workload "client-rmw with escrow" sell_inventory 10000 5000 5 8 --workload client-rmw --first-seat 100000
-  run_psql -c 'ALTER ROLE ordo RESET ordo.row_locks'
   run_workload "checkout function" 'all updates' 4000 5000 10 8 --workload checkout
   run_workload "checkout statements" 'all updates' 4000 5000 5 8 --workload checkout --style statements
   run_workload opening 'all reads|hold_seats|pay_hold|release_holds' 1500 5000 3 20 --workload opening --burst-start 2
@@ -135,7 +129,7 @@ measure_replay() {
   sed -n '/^CREATE FUNCTION create_order/,/^END/p' "$(dirname "$0")/../src/main/resources/dev/ordo/bench/shop.sql" |
     sed -e 's/^CREATE/CREATE OR REPLACE/; s/^DECLARE/DECLARE seat int;/' \
       -e 's/price INTO STRICT leg_price;/price, sold INTO STRICT leg_price, seat; FOR i IN seat..seat LOOP NULL; END LOOP;/' |
-    run_psql
+    PGPASSWORD=$(<"$data_directory/password") psql -q -v ON_ERROR_STOP=1 -h 127.0.0.1 -p $((base_port + 1)) -U ordo
   run_workload "full replay 20,000/s" 'all updates' 20000 0 10 6 --workload checkout
 }
 

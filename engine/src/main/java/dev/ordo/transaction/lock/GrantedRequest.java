@@ -1,8 +1,6 @@
 package dev.ordo.transaction.lock;
 
 import com.google.common.collect.Streams;
-import dev.ordo.sql.catalog.Catalog;
-import dev.ordo.sql.catalog.Table;
 import dev.ordo.sql.codec.KeyCodec;
 import dev.ordo.sql.executor.table.ExclusionConstraint;
 import dev.ordo.sql.executor.table.RowChanges;
@@ -18,7 +16,6 @@ import dev.ordo.storage.BlockingMode;
 import dev.ordo.storage.Snapshot;
 import dev.ordo.storage.VersionedValue;
 import dev.ordo.transaction.readset.CatalogUse;
-import dev.ordo.transaction.record.RecordedStep;
 import dev.ordo.transaction.record.RecordingTransaction;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -37,15 +34,12 @@ record GrantedRequest(
             return;
         }
         boolean isOutdated = hasChangedRow(request.locks(), recording, mode) || lacksChangedCandidate();
-        boolean keepsEscrowValues =
-                request.locks().stream().anyMatch(lock -> lock.mode().isEscrowClauseMode()) && hasReturnedEscrowValue();
         if (isOutdated
                 || request.locks().stream()
-                        .anyMatch(lock -> (!(keepsEscrowValues && lock.mode().isEscrowClauseMode())
-                                        && table.getReleaseSeqno(
-                                                        lock.key(), !lock.mode().conflictsWith(lock.mode()))
-                                                > snapshotSeqno)
-                                || LockKeys.isTableKey(lock.key()))) {
+                        .anyMatch(lock ->
+                                table.getReleaseSeqno(lock.key(), !lock.mode().conflictsWith(lock.mode()))
+                                                > snapshotSeqno
+                                        || LockKeys.isTableKey(lock.key()))) {
             Snapshot latest = visibility.compareWithLatestState(recording);
             if (!Read.isCatalogUnchanged(latest, snapshotSeqno, mode)) {
                 if (isUnaffectedSchemaChange(latest, mode)) {
@@ -58,22 +52,6 @@ record GrantedRequest(
         if (isOutdated) {
             visibility.requireCatchUp();
         }
-    }
-
-    /** A sale changes such a value without a conflict, but keeps the snapshot from moving, since later writes are differences from that value. */
-    private boolean hasReturnedEscrowValue() {
-        Catalog catalog = recording.loadCommittedCatalog();
-        return recording.isReplayable()
-                && recording.getSteps().stream()
-                        .map(RecordedStep::statement)
-                        .filter(Objects::nonNull)
-                        .filter(captured ->
-                                !captured.result().getBuffered().rows().isEmpty())
-                        .flatMap(captured -> captured.statement().getColumns().stream())
-                        .anyMatch(result -> catalog.findObject(result.tableOid()) instanceof Table table
-                                && table.columns().stream()
-                                        .anyMatch(
-                                                column -> column.id() == result.columnId() && column.escrow() != null));
     }
 
     /** Returns whether the transaction has run DDL, so that its snapshot cannot move, and latest has the definitions that it has used and locked. */

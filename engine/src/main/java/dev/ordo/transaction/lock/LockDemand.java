@@ -35,9 +35,6 @@ final class LockDemand {
     /** The locks of LOCK TABLE, for which it waits whatever its policy. */
     final Set<ByteBuffer> awaitedKeys = new HashSet<>();
 
-    /** The tables with an escrow column in which a locking clause has locked rows. It waits for those whatever its policy. */
-    final Set<ByteBuffer> escrowTableKeys = new HashSet<>();
-
     /** The rows that SKIP LOCKED has taken without a reservation. The order may choose others. */
     final RowLockSet takenLocks = new RowLockSet();
 
@@ -68,12 +65,6 @@ final class LockDemand {
     /** Returns whether one of {@link #locks} is not reserved. */
     boolean hasMissingLock() {
         return lacksStoredKey || lacksNewKey;
-    }
-
-    /** Returns whether it waits for the lock on key whatever its policy, unless it has NOWAIT. */
-    boolean isAlwaysAwaited(byte[] key) {
-        return awaitedKeys.contains(ByteBuffer.wrap(key))
-                || (!escrowTableKeys.isEmpty() && escrowTableKeys.contains(ByteBuffer.wrap(LockKeys.getTableKey(key))));
     }
 
     void addLock(RowLock lock, boolean isNowait) {
@@ -122,7 +113,7 @@ final class LockDemand {
             byte[] key = required.get(index).key();
             nowaitIndexes.set(
                     index,
-                    !(waits || isAlwaysAwaited(key))
+                    !(waits || awaitedKeys.contains(ByteBuffer.wrap(key)))
                             || (hasNowaitLock
                                     && (nowaitKeys.contains(ByteBuffer.wrap(key)) || LockKeys.isTableKey(key))));
         }

@@ -54,7 +54,7 @@ public final class RowLockParticipant implements TransactionParticipant {
         this.visibility = advisoryLocks.visibility;
         this.held = new HeldRowLocks(session);
         advisoryLocks.waitPreparation = attempt -> {
-            if (attempt.isInStatementLoop() && (statementLocks != null || getPolicy() == RowLockPolicy.WAIT)) {
+            if (attempt.isInStatementLoop() && getPolicy() == RowLockPolicy.WAIT) {
                 getStatementLocks(attempt).reserveEarlierLocks();
             }
         };

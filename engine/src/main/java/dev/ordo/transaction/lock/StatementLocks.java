@@ -2,6 +2,7 @@ package dev.ordo.transaction.lock;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Lists;
 import dev.ordo.coordinator.commit.Futures;
 import dev.ordo.sql.StatementResult;
 import dev.ordo.sql.catalog.Catalog;
@@ -212,11 +213,8 @@ final class StatementLocks implements RowLocker {
         if (held.covers(lock)) {
             return;
         }
-        if (lock.mode().isEscrowClauseMode()) {
-            demand.escrowTableKeys.add(ByteBuffer.wrap(LockKeys.getTableKey(lock.key())));
-        }
         if (!grantedLocks.covers(lock)) {
-            boolean mayWait = !isNowait && (waits || demand.isAlwaysAwaited(lock.key()));
+            boolean mayWait = !isNowait && (waits || demand.awaitedKeys.contains(ByteBuffer.wrap(lock.key())));
             if (mayWait && !demand.selections.isEmpty()) {
                 demand.dependentLocks.addOrEscalate(lock);
                 return;
@@ -501,24 +499,15 @@ final class StatementLocks implements RowLocker {
             wait = submitRequest(request, grant == null ? List.of() : List.of(grant.ticket()));
 
             if (waits) {
-                // A holder of an escrow row may change only its counter, which aborts no waiter.
-                List<byte[]> observedKeys = request.locks().stream()
-                        .filter(lock -> !lock.mode().isEscrowClauseMode())
-                        .map(RowLock::key)
-                        .toList();
-                session.observeHolders(wait, observedKeys, attempt.getRecording());
+                session.observeHolders(wait, Lists.transform(request.locks(), RowLock::key), attempt.getRecording());
             }
             throw createRestart(wait.answer);
         }
     }
 
-    private boolean mayWaitForRows() {
-        return waits || !demand.escrowTableKeys.isEmpty();
-    }
-
     /** Call it before a wait for an advisory lock. A statement whose row locks wait gets those first, so that it keeps its order of locks. */
     void reserveEarlierLocks() {
-        if (mayWaitForRows() && attempt.isRestartable()) {
+        if (waits && attempt.isRestartable()) {
             lockEarlierWrites();
             if (grantCount < FINAL_GRANT_COUNT
                     || demand.locks.listLocks().stream().anyMatch(this::isLockedByOther)) {
@@ -563,7 +552,7 @@ final class StatementLocks implements RowLocker {
         int rowCount = demand.selections.stream()
                 .mapToInt(ReservingSelection::getMissingRowCount)
                 .sum();
-        if (mayWaitForRows() && demand.hasMissingLock()) {
+        if (waits && demand.hasMissingLock()) {
             releaseBatchPermit();
         } else if (batchPermit == null && rowCount >= BatchPermits.MIN_ROW_COUNT) {
             batchPermit = session.manager.batchPermits.requestPermit(

@@ -16,6 +16,15 @@ import org.junit.jupiter.params.provider.ValueSource;
 class OpenLockBugsTest extends ClusterLockFixture {
     private static final String SELL = "UPDATE seats SET sold = sold + 1 WHERE id = %d";
 
+    @Test
+    void rowWithAnEscrowColumnHasTwoHolders() {
+        cluster.connect(1).run("ALTER TABLE seats ALTER sold SET (escrow = unchecked)");
+        cluster.settle();
+        connect(1, RowLockPolicy.FAIL).execute(LOCK_FIRST_SEAT);
+
+        assertLockIsStillGranted();
+    }
+
     @ParameterizedTest
     @ValueSource(booleans = {true, false})
     void rowOfAnIdleOrCutOffHolderGetsASecondHolder(boolean isCutOff) {

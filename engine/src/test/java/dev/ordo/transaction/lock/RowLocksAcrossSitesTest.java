@@ -125,8 +125,8 @@ class RowLocksAcrossSitesTest extends ClusterLockFixture {
         first.run("CREATE TABLE trains (id int PRIMARY KEY, sold int, tags %s DEFAULT '{10.0.0.1}')".formatted(type));
         first.run("ALTER TABLE trains ALTER sold SET (escrow = unchecked)");
         first.run("INSERT INTO trains VALUES (1, 0)");
-        first.execute("SELECT FROM trains FOR SHARE");
-        versionedCluster.connect(1).execute("SELECT FROM trains FOR SHARE");
+        first.execute("SELECT FROM trains FOR UPDATE");
+        versionedCluster.connect(1).execute("SELECT FROM trains FOR UPDATE");
         assertThat(catchError(() -> versionedCluster.connect(1).run("UPDATE trains SET tags = '{10.0.0.2}'")))
                 .hasMessageContaining("row lock");
 

@@ -252,9 +252,9 @@ class RowLockTest extends RowLockFixture {
         client.queryRows(
                 "ALTER TABLE seats ADD price int DEFAULT 1, ADD doubled int GENERATED ALWAYS AS (2 * sold) STORED");
         client.query("ALTER TABLE seats ALTER sold SET (escrow = unchecked)");
-        assertThat(client.lastReport.get('M')).contains("permits concurrent changes of escrow columns only");
+        assertThat(client.lastReport.get('M')).contains("shared");
         for (WireClient session : List.of(client, otherClient)) {
-            session.queryRows("BEGIN; SELECT sold FROM seats WHERE id = 1 FOR SHARE");
+            session.queryRows("BEGIN; " + LOCK_FIRST_SEAT);
             session.queryRows("UPDATE seats SET sold = 1, price = 1 WHERE id = 1");
         }
         client.queryRows("COMMIT; UPDATE seats SET sold = sold + 1 WHERE id = 1");

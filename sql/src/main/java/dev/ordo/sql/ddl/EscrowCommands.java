@@ -74,10 +74,9 @@ final class EscrowCommands {
                     continue;
                 }
 
-                context.sendNotice((context.getCatalog().hasVersion5Semantics()
-                                ? "FOR UPDATE on \"%s\" now takes a shared lock, which permits concurrent changes of escrow columns only"
-                                : "FOR UPDATE on \"%s\" now waits for other holders, and permits concurrent changes of escrow columns only")
-                        .formatted(table.name()));
+                context.sendNotice(
+                        "FOR UPDATE on \"%s\" now takes a shared lock, which permits concurrent changes of escrow columns only"
+                                .formatted(table.name()));
                 if (set.value() == AlterTableAction.SetEscrow.Value.TRUE) {
                     context.sendNotice("the only bounds enforced on escrow column \"%s\" are: %s"
                             .formatted(set.column(), formatBounds(context, table, table.getColumn(set.column()))));

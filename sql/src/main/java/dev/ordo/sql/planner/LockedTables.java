@@ -108,9 +108,7 @@ final class LockedTables {
             context.volatileCount++;
         }
         return new LockRows.Target(
-                rows.getKeySlot(),
-                RowChanges.getLockMode(context.catalog, rows.table, strength, waitPolicy),
-                waitPolicy);
+                rows.getKeySlot(), RowChanges.getLockMode(rows.table, strength, waitPolicy), waitPolicy);
     }
 
     /**

@@ -199,14 +199,10 @@ public final class RowChanges {
         return new Columns(new TableLayout(table), keyIndexes, plainIndexes, hasEscrowColumn(table));
     }
 
-    /** Returns the mode in which a locking clause locks the rows of table. SKIP LOCKED allocates rows, so it permits no changes of escrow columns. */
-    public static RowLockMode getLockMode(
-            Catalog catalog, Table table, Query.LockStrength strength, Query.WaitPolicy waitPolicy) {
-        RowLockMode mode = getLockMode(strength);
-        if (waitPolicy == Query.WaitPolicy.SKIP_LOCKED || mode == RowLockMode.KEY_SHARE || !hasEscrowColumn(table)) {
-            return mode;
-        }
-        return catalog.hasVersion5Semantics() ? RowLockMode.ESCROW : mode.permitEscrowChanges();
+    /** Returns the mode in which a locking clause locks the rows of table. SKIP LOCKED allocates rows, so it never shares them for escrow. */
+    public static RowLockMode getLockMode(Table table, Query.LockStrength strength, Query.WaitPolicy waitPolicy) {
+        boolean isEscrow = waitPolicy != Query.WaitPolicy.SKIP_LOCKED && hasEscrowColumn(table);
+        return isEscrow && strength != Query.LockStrength.KEY_SHARE ? RowLockMode.ESCROW : getLockMode(strength);
     }
 
     /** Returns the mode of strength for a table without escrow columns. */
