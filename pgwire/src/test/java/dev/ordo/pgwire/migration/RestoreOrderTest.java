@@ -167,6 +167,43 @@ class RestoreOrderTest extends ServerFixture {
     }
 
     @Test
+    void membersOfAPartitionDependOnThoseOfItsParent() throws IOException {
+        client.queryRows("""
+                CREATE TABLE sales (id int PRIMARY KEY, seat_id int REFERENCES seats) PARTITION BY LIST (id);
+                CREATE TABLE archived_sales PARTITION OF sales DEFAULT; CREATE INDEX ON sales (seat_id);
+                CREATE FUNCTION keep_row() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN NEW; END';
+                CREATE TRIGGER touch BEFORE INSERT ON sales FOR EACH ROW EXECUTE FUNCTION keep_row()""");
+
+        assertThat(client.queryRows(
+                        "SELECT classid::regclass, refclassid::regclass FROM pg_depend WHERE deptype = 'P'"))
+                .containsExactlyInAnyOrder(
+                        "pg_class|pg_class",
+                        "pg_class|pg_class",
+                        "pg_constraint|pg_constraint",
+                        "pg_constraint|pg_constraint",
+                        "pg_trigger|pg_trigger");
+        assertThat(client.queryRows("""
+                SELECT tgrelid::regclass FROM pg_trigger t
+                JOIN pg_depend ON objid = t.oid AND refobjid = tgparentid AND deptype = 'P'""")).containsExactly("archived_sales");
+        assertThat(client.queryRows("SELECT refobjid::regclass FROM pg_depend WHERE deptype = 'S'"))
+                .hasSize(5)
+                .containsOnly("archived_sales");
+    }
+
+    @Test
+    void partitionKeyAndTriggerDependOnTheirFunctions() throws IOException {
+        client.queryRows("""
+                CREATE FUNCTION negate(n int) RETURNS int IMMUTABLE RETURN -n;
+                CREATE TABLE sales (id int) PARTITION BY LIST (negate(id));
+                CREATE FUNCTION keep_row() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN NEW; END';
+                CREATE TRIGGER touch BEFORE INSERT ON sales FOR EACH ROW EXECUTE FUNCTION keep_row()""");
+
+        assertThat(client.queryRows(
+                        "SELECT classid::regclass, proname FROM pg_depend JOIN pg_proc p ON p.oid = refobjid"))
+                .containsExactlyInAnyOrder("pg_class|negate", "pg_trigger|keep_row");
+    }
+
+    @Test
     void checkDependsOnTheTableWhoseRowTypeItNames() throws IOException {
         client.queryRows("CREATE TABLE orders (seat jsonb CHECK ((jsonb_populate_record(NULL::seats, seat)).id > 0))");
         assertThat(client.queryRows(

@@ -7,6 +7,7 @@ import dev.ordo.sql.catalog.Catalog;
 import dev.ordo.sql.catalog.ForeignKey;
 import dev.ordo.sql.catalog.Index;
 import dev.ordo.sql.catalog.Materialization;
+import dev.ordo.sql.catalog.Partitions;
 import dev.ordo.sql.catalog.Policy;
 import dev.ordo.sql.catalog.Publication;
 import dev.ordo.sql.catalog.Relation;
@@ -18,6 +19,7 @@ import dev.ordo.sql.catalog.StoredTree;
 import dev.ordo.sql.catalog.SystemRelation;
 import dev.ordo.sql.catalog.Table;
 import dev.ordo.sql.catalog.TableIndex;
+import dev.ordo.sql.catalog.Trigger;
 import dev.ordo.sql.catalog.View;
 import dev.ordo.sql.system.CatalogEntries.ColumnEntry;
 import java.util.ArrayList;
@@ -40,7 +42,10 @@ final class DependencyCatalogs {
             TableIndex found = catalog.findIndex(referencedOid);
             return found != null
                     && found.index().isConstraint()
-                    && (classOid == SystemOids.PG_REWRITE || classOid == SystemOids.PG_PROC || kind == 'i');
+                    && (classOid == SystemOids.PG_REWRITE
+                            || classOid == SystemOids.PG_PROC
+                            || kind == 'i'
+                            || (classOid == SystemOids.PG_CONSTRAINT && kind == 'P'));
         }
     }
 
@@ -110,6 +115,7 @@ final class DependencyCatalogs {
                 addTreeDependencies(SystemOids.PG_PROC, routine.oid(), routine.listTrees(), dependencies);
             } else if (object instanceof Table table) {
                 addMemberDependencies(catalog, table, dependencies);
+                addPartitionDependencies(table, dependencies);
                 if (table.materialization() != null) {
                     // pg_dump starts from this row when it orders the refreshes.
                     dependencies.add(new DependencyRow(SystemOids.PG_CLASS, table.oid(), table.schemaOid(), 0, 'n'));
@@ -169,9 +175,12 @@ final class DependencyCatalogs {
             dependencies.add(new DependencyRow(SystemOids.PG_CONSTRAINT, key.oid(), key.referencedTableOid(), 0, 'n'));
             dependencies.add(new DependencyRow(SystemOids.PG_CONSTRAINT, key.oid(), key.referencedIndexOid(), 0, 'n'));
         }
-        table.triggers()
-                .forEach(trigger ->
-                        dependencies.add(new DependencyRow(SystemOids.PG_TRIGGER, trigger.oid(), table.oid(), 0, 'a')));
+        for (Trigger trigger : table.triggers()) {
+            dependencies.add(new DependencyRow(SystemOids.PG_TRIGGER, trigger.oid(), table.oid(), 0, 'a'));
+            if (catalog.findObject(trigger.routineOid()) instanceof Routine) {
+                dependencies.add(new DependencyRow(SystemOids.PG_TRIGGER, trigger.oid(), trigger.routineOid(), 0, 'n'));
+            }
+        }
         for (Publication publication : Publication.listByTable(catalog, table.oid())) {
             if (publication.tableOids().contains(table.oid())) {
                 for (int referencedOid : List.of(table.oid(), publication.oid())) {
@@ -183,6 +192,30 @@ final class DependencyCatalogs {
                             'a'));
                 }
             }
+        }
+    }
+
+    /** Orders table after what its partition key uses, and its inherited members after those of its parent. */
+    private static void addPartitionDependencies(Table table, List<DependencyRow> rows) {
+        if (table.partitionKey() != null) {
+            addTreeDependencies(
+                    SystemOids.PG_CLASS, table.oid(), table.partitionKey().listExpressions(), rows);
+        }
+        for (Index index : table.indexes()) {
+            addParentDependency(SystemOids.PG_CLASS, index.oid(), table, rows);
+            if (index.isConstraint()) {
+                addParentDependency(SystemOids.PG_CONSTRAINT, index.oid(), table, rows);
+            }
+        }
+        table.foreignKeys().forEach(key -> addParentDependency(SystemOids.PG_CONSTRAINT, key.oid(), table, rows));
+        table.triggers().forEach(trigger -> addParentDependency(SystemOids.PG_TRIGGER, trigger.oid(), table, rows));
+    }
+
+    private static void addParentDependency(int classOid, int memberOid, Table table, List<DependencyRow> rows) {
+        int parentMemberOid = Partitions.findParentMemberOid(table, memberOid);
+        if (parentMemberOid != 0) {
+            rows.add(new DependencyRow(classOid, memberOid, parentMemberOid, 0, 'P'));
+            rows.add(new DependencyRow(classOid, memberOid, table.oid(), 0, 'S'));
         }
     }
 
