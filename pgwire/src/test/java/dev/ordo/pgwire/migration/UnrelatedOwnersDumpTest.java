@@ -64,6 +64,56 @@ class UnrelatedOwnersDumpTest extends ServerFixture {
         assertThat(client.lastReport).containsEntry('M', "role=" + functionOwnerName);
     }
 
+    /** The administrator keeps the partition. Its parent's owner has no USAGE on util, as before the grants of a restore. */
+    private void createIndexFunction(String definition) throws IOException {
+        createSales("ordo");
+        client.queryRows("""
+                ALTER TABLE sales OWNER TO north; CREATE SCHEMA util;
+                CREATE TYPE util.kind AS ENUM ('Ann'); CREATE TABLE util.secrets (secret text); GRANT SELECT ON util.secrets TO PUBLIC;
+                CREATE FUNCTION util.get_role(x text) RETURNS text IMMUTABLE LANGUAGE plpgsql AS $$ BEGIN RAISE 'role=%', current_user; END $$;
+                CREATE FUNCTION util.trim_email(x text) RETURNS text IMMUTABLE LANGUAGE sql AS 'SELECT btrim(x)';
+                CREATE FUNCTION util.get_secret(x text) RETURNS text IMMUTABLE SECURITY DEFINER LANGUAGE sql AS 'SELECT x';
+                CREATE FUNCTION util.call_definer(x text) RETURNS text IMMUTABLE RETURN util.get_secret(x);
+                CREATE FUNCTION util.read_table(x text) RETURNS text IMMUTABLE RETURN (SELECT secret FROM util.secrets)""");
+        client.queryRows(START_RESTORE);
+        client.queryRows(
+                "CREATE OR REPLACE FUNCTION public.fold(x text) RETURNS text IMMUTABLE LANGUAGE sql " + definition);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "AS 'SELECT lower(util.trim_email(x))'",
+                "AS 'SELECT x::util.kind::text'",
+                "SET search_path = util AS 'SELECT lower(trim_email(x))'"
+            })
+    void restoreBuildsAnIndexBeforeTheParentsOwnerMayUseASchema(String definition) throws IOException {
+        createIndexFunction(definition);
+        client.queryRows("BEGIN; " + CREATE_INDEX);
+
+        assertThat(client.query("SAVEPOINT built; SET LOCAL ROLE north; SELECT public.fold('Ann')"))
+                .containsAnyOf("E:42501", "E:42883");
+        assertThat(client.query("ROLLBACK TO built; INSERT INTO public.sales VALUES (1, 'Ann')"))
+                .contains("E:23505");
+    }
+
+    @Test
+    void functionInASchemaWithoutUsageRunsAsTheParentsOwner() throws IOException {
+        createIndexFunction("AS 'SELECT util.get_role(x)'");
+
+        assertThat(client.query(CREATE_INDEX)).contains("E:P0001");
+        assertThat(client.lastReport).containsEntry('M', "role=north");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {"util.get_secret(x)", "util.call_definer(x)", "util.read_table(x)", "secret FROM util.secrets"})
+    void restoreGivesTheParentsOwnerNoDataOfASchemaWithoutUsage(String selection) throws IOException {
+        createIndexFunction("AS 'SELECT " + selection + "'");
+
+        assertThat(client.query(CREATE_INDEX)).contains("E:42501");
+    }
+
     @Test
     void restoreBuildsAnIndexOnAFunctionOfAThirdRole() throws IOException {
         createSales("library");

@@ -7,6 +7,7 @@ import java.util.Deque;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What one role may do under one catalog. A superuser may do everything, and an owner has all
@@ -20,6 +21,9 @@ public final class AccessControl {
     private final Set<Integer> roleOids = new HashSet<>(Set.of(Role.PUBLIC_OID));
 
     private final boolean checksObjects;
+
+    /** Null, or the access of a role in whose schemas this one may use each object that {@link #grantsNoAccess}. */
+    private @Nullable AccessControl schemaAccess;
 
     public AccessControl(Catalog catalog, Role role) {
         this(catalog, role, true);
@@ -38,6 +42,23 @@ public final class AccessControl {
                 pendingOids.addAll(catalog.getRole(oid).memberOf());
             }
         }
+    }
+
+    /** Returns this access, which also searches the schemas of the role with schemaRoleOid, unless that is 0. It gains no data from them. */
+    public AccessControl withSchemasOf(int schemaRoleOid) {
+        if (schemaRoleOid == 0) {
+            return this;
+        }
+        AccessControl extended = new AccessControl(catalog, role, checksObjects);
+        extended.schemaAccess = new AccessControl(catalog, catalog.getRole(schemaRoleOid));
+        return extended;
+    }
+
+    /** Returns whether object, with all that is bound in it, is code that any role could copy from the catalog and run with the same effect. */
+    private boolean grantsNoAccess(SchemaObject object) {
+        return ReachableRoutines.listFrom(List.of(object), _ -> true, _ -> List.of(), catalog).stream()
+                .allMatch(used -> used instanceof EnumDefinition
+                        || (used instanceof Routine routine && !routine.isSecurityDefiner()));
     }
 
     /** Returns the word for the kind of {@code object} in messages. */
@@ -127,13 +148,16 @@ public final class AccessControl {
 
     /** Returns whether the role may refer to {@code object} by name. */
     public boolean hasSchemaUsage(SchemaObject object) {
-        return hasPrivilege(catalog.getSchema(object.schemaOid()), Privilege.USAGE);
+        return hasPrivilege(catalog.getSchema(object.schemaOid()), Privilege.USAGE)
+                || (schemaAccess != null && schemaAccess.hasSchemaUsage(object) && grantsNoAccess(object));
     }
 
     /** Returns false if a schema called name exists, and the role lacks USAGE on it. */
     public boolean maySearchSchema(String name) {
         Schema schema = catalog.findSchema(name);
-        return schema == null || hasPrivilege(schema, Privilege.USAGE);
+        return schema == null
+                || hasPrivilege(schema, Privilege.USAGE)
+                || (schemaAccess != null && schemaAccess.maySearchSchema(name));
     }
 
     public void checkSchemaUsage(SchemaObject object) {

@@ -314,10 +314,18 @@ final class DdlServices implements DdlSupport {
                     table.name(),
                     catalog.getQualifiedName(substitute));
         }
+        int ownerOid = table.header().ownerOid();
+        // A restore grants USAGE last, so another role than the owner would not find the functions of a quoted body.
+        int schemaRoleOid =
+                role.oid() != ownerOid && caller.canActAs(ownerOid) && caller.canActAs(role.oid()) ? ownerOid : 0;
         Runnable settingsRestoration = execution.saveSettings();
         try {
             return execution.<T>runDelegated(
-                    role, table, true, () -> execution.<T>runAs(role.name(), null, true, action));
+                    role,
+                    table,
+                    true,
+                    () -> execution.<T>runWithSchemasOf(
+                            schemaRoleOid, role, () -> execution.<T>runAs(role.name(), null, true, action)));
         } catch (SqlException e) {
             // A renamed enum label rebuilds the indexes of any owner.
             throw e.detail() == null || caller.canActAs(role.oid()) || caller.canReadAllRows(table)

@@ -101,6 +101,7 @@ final class PlanCache implements StatementRunner, PlanFactory {
     private record Generation(
             Environment environment,
             long maxWorkingBytes,
+            int schemaRoleOid,
             Cache<Key, CachedStatement> statements,
             Cache<Key, TemplatePlan> templates,
             Cache<RoutineKey, CachedRoutine> routines) {}
@@ -140,13 +141,15 @@ final class PlanCache implements StatementRunner, PlanFactory {
             Environment environment = known.get(i).environment;
             if (environment.getCatalog() == execution.getCatalog()
                     && environment.isReplay() == execution.isReplay()
-                    && known.get(i).maxWorkingBytes == execution.getMaxWorkingBytes()) {
+                    && known.get(i).maxWorkingBytes == execution.getMaxWorkingBytes()
+                    && known.get(i).schemaRoleOid == execution.getSchemaRoleOid()) {
                 return known.get(i);
             }
         }
         Generation generation = new Generation(
                 createEnvironment(execution.getCatalog(), execution),
                 execution.getMaxWorkingBytes(),
+                execution.getSchemaRoleOid(),
                 createCache((key, statement) -> estimateTextBytes(key.text) + statement.getPlanBytes()),
                 createCache((key, template) -> estimateTextBytes(key.text)
                         + (template instanceof TemplatePlan.Usable usable ? usable.plan.estimateHeapBytes() : 0)),

@@ -156,6 +156,7 @@ public final class Execution extends ForwardingContext implements CatalogContext
     private @Nullable Random seededRandom;
     private @Nullable ProcedureCalls procedureCalls;
     private @Nullable Boolean isRestoringDump;
+    private @Nullable SchemaSharing schemaSharing;
     private @Nullable Map<Integer, long[]> keyHashesByIndexOid;
 
     public Execution(
@@ -317,7 +318,7 @@ public final class Execution extends ForwardingContext implements CatalogContext
     public AccessControl getAccessControl() {
         String roleName = getRoleName();
         if (accessControl == null || !accessControl.getRole().name().equals(roleName)) {
-            accessControl = new AccessControl(catalog, catalog.getRole(roleName));
+            accessControl = new AccessControl(catalog, catalog.getRole(roleName)).withSchemasOf(getSchemaRoleOid());
         }
         return accessControl;
     }
@@ -350,6 +351,27 @@ public final class Execution extends ForwardingContext implements CatalogContext
             isWriteAllowed = wasWriteAllowed;
             isMaintainingIndex = wasMaintainingIndex;
         }
+    }
+
+    private record SchemaSharing(String roleName, int schemaRoleOid) {}
+
+    /** Runs action, in which role has the access {@link AccessControl#withSchemasOf} schemaRoleOid. */
+    public <T extends @Nullable Object> T runWithSchemasOf(int schemaRoleOid, Role role, Supplier<T> action) {
+        SchemaSharing outer = schemaSharing;
+        schemaSharing = new SchemaSharing(role.name(), schemaRoleOid);
+        accessControl = null;
+        try {
+            return action.get();
+        } finally {
+            schemaSharing = outer;
+            accessControl = null;
+        }
+    }
+
+    /** Returns the schemaRoleOid that {@link #runWithSchemasOf} has given to the current role, or 0. */
+    public int getSchemaRoleOid() {
+        SchemaSharing sharing = schemaSharing;
+        return sharing != null && sharing.roleName.equals(getRoleName()) ? sharing.schemaRoleOid : 0;
     }
 
     /** Runs action, a referential action or DDL on table that will change to role, so that {@link #findInvokerName} knows who has caused it. */

@@ -80,7 +80,8 @@ public final class StatementPlanner {
             Environment environment, Execution execution, List<SqlType> parameterTypes, @Nullable Variables variables) {
         Catalog catalog = environment.getCatalog();
         this.isTopLevel = execution.getDepth() == 0;
-        this.access = new AccessControl(catalog, catalog.getRole(execution.getRoleName()));
+        this.access = new AccessControl(catalog, catalog.getRole(execution.getRoleName()))
+                .withSchemasOf(execution.getSchemaRoleOid());
         this.searchPath = execution.getExpandedSearchPath();
         this.context = new CompilerContext(environment, access, execution::reserveWorkingMemory);
         parameterTypes.forEach(
