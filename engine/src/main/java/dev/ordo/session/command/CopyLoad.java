@@ -30,6 +30,7 @@ import dev.ordo.sql.keyspace.KeyValueCursor;
 import dev.ordo.sql.keyspace.KeyValueTransaction;
 import dev.ordo.storage.BlockingMode;
 import dev.ordo.transaction.Transaction;
+import dev.ordo.transaction.lock.RowLockParticipant;
 import dev.ordo.transaction.retry.RetryPolicy;
 import dev.ordo.transaction.statement.ContinuedStatement;
 import dev.ordo.transaction.statement.ReleaseRouting;
@@ -93,6 +94,7 @@ public final class CopyLoad {
 
     private int stagedLoadOid;
     private int partAttemptCount;
+    private int partLockConflictCount;
     private int partRefusalCount;
     private long pendingBytes;
     private boolean isInputComplete;
@@ -417,9 +419,7 @@ public final class CopyLoad {
         } catch (SqlException e) {
             if (canAwaitAdmission(e)) {
                 delay = Suspension.createOverloadDelay();
-            } else if (e.state() != SqlState.SERIALIZATION_FAILURE
-                    || !(isInBlock ? RetryPolicy.COPY_IN_BLOCK : RetryPolicy.COPY_PART)
-                            .allowsRetry(++partAttemptCount)) {
+            } else if (!allowsRetry(e)) {
                 boolean showsRows = strategy == Strategy.VISIBLE_PARTS || (hasInsertedAllRows && !isInBlock);
                 throw showsRows ? e : RequestReceipt.markStatementAborted(e);
             }
@@ -431,6 +431,15 @@ public final class CopyLoad {
         isCommittingPart = false;
         inserter = null;
         return delay;
+    }
+
+    /** Counts the attempt that has failed with error. A lock outlasts the attempts, so it allows only those of a statement. */
+    private boolean allowsRetry(SqlException error) {
+        return error.state() == SqlState.SERIALIZATION_FAILURE
+                && (isInBlock ? RetryPolicy.COPY_IN_BLOCK : RetryPolicy.COPY_PART).allowsRetry(++partAttemptCount)
+                && (!isInBlock
+                        || !RowLockParticipant.isLockConflict(error)
+                        || RetryPolicy.AUTOCOMMIT_STATEMENT.allowsRetry(++partLockConflictCount));
     }
 
     /** The load's own earlier parts may have caused the overload, so a later part waits for it to end. */
@@ -456,6 +465,7 @@ public final class CopyLoad {
         committedSkippedRowCount = skippedRowCount;
         committedLineNumber = lastLineNumber;
         partAttemptCount = 0;
+        partLockConflictCount = 0;
         partRefusalCount = 0;
         partRows = new ByteWriter();
     }

@@ -101,6 +101,21 @@ class LargeCopyTest extends ServerFixture {
     }
 
     @Test
+    void loadAfterTruncateFailsAfterAFewAttemptsBesideATableLock() throws IOException {
+        otherClient.queryRows("BEGIN; LOCK TABLE notes IN SHARE MODE");
+        client.queryRows("BEGIN; TRUNCATE notes");
+        long firstSeqno = getAppliedSeqno();
+        sendRows();
+
+        assertThat(completeCopy("")).containsExactly("E:40001", "Z:E");
+        assertThat(getAppliedSeqno() - firstSeqno).isLessThan(100);
+    }
+
+    private long getAppliedSeqno() {
+        return server.engine.getEngine().getAppliedSeqno();
+    }
+
+    @Test
     void loadAfterTruncateSurvivesAChangeOfASlot() throws IOException {
         client.queryRows("CREATE PUBLICATION changes FOR TABLE notes WITH (publish = 'insert')");
         client.queryRows("SELECT pg_create_logical_replication_slot('changes', 'pgoutput')");
