@@ -8,7 +8,7 @@ Symptom: a function read or wrote as its tenant, and then wrote as the login or 
 
 Cause: the result was stored for the owner of the id and the settings of the commit, whichever had contributed to it.
 
-Fix: `TenantUses` records each role with which the transaction uses an object, also in an undone exception block and before the id is set, and the custom settings once it has an id. The commit has no result
+Fix: `TenantUses` records each role with which the transaction uses an object, also in an undone exception block and before the id is set, and [the custom settings](setting-before-request-id-shows-tenants-result.md). The commit has no result
 if one of the roles is neither the user nor the owner of the id, or if the owner is under a policy and one of the settings has changed since.
 
 Cost: the retry of such a transaction gets OD001 without a result. That includes a pool that looks up its tenant under a role of its own, and a function whose exception handler has undone all that it did as a tenant: variables and `SQLERRM` survive that.

@@ -3,6 +3,7 @@ package dev.ordo.session.settings;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.common.base.Strings;
+import com.google.common.collect.ImmutableSortedMap;
 import com.google.common.collect.Maps;
 import com.google.common.primitives.Ints;
 import dev.ordo.sql.error.SqlException;
@@ -20,7 +21,6 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.SortedMap;
-import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.function.ToLongFunction;
@@ -44,6 +44,10 @@ public final class SettingValues {
 
     private final EnumMap<Setting, String> values;
     private final Map<String, String> customValues;
+
+    /** Computed on demand. */
+    private volatile @Nullable SortedMap<String, String> nonEmptyCustomValues;
+
     private final SqlTimeZone timeZone;
     private final IntervalStyle intervalStyle;
     private final DateOrder dateOrder;
@@ -152,7 +156,12 @@ public final class SettingValues {
 
     /** Returns the custom settings that are not empty. One that a transaction has defined is empty after it. */
     public SortedMap<String, String> listCustomValues() {
-        return new TreeMap<>(Maps.filterValues(customValues, value -> !value.isEmpty()));
+        SortedMap<String, String> known = nonEmptyCustomValues;
+        if (known == null) {
+            known = ImmutableSortedMap.copyOf(Maps.filterValues(customValues, value -> !value.isEmpty()));
+            nonEmptyCustomValues = known;
+        }
+        return known;
     }
 
     /** Returns these values with an application-defined setting, whose {@code name} is in lower case. */

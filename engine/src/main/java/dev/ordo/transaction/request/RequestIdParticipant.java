@@ -182,7 +182,6 @@ public final class RequestIdParticipant implements TransactionParticipant {
     /** Call it before current records the use of further objects. */
     public void prepareObjectUse(RecordingTransaction current) {
         roleLookups.recordRole(client.getSessionRoleName(), current);
-        tenantUses.recordSettings(client.listCustomSettings());
     }
 
     /** Aborts attempt, which is about to use the objects with oids, if one is a relation and a refusal was deferred. */

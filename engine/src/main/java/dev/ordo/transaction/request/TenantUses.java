@@ -15,6 +15,7 @@ public final class TenantUses implements TransactionParticipant {
     /** The first value of each custom setting. */
     private final Map<String, String> firstSettings = new HashMap<>();
 
+    private Map<String, String> lastSettings = Map.of();
     private boolean hasConflictingSettings;
 
     private TenantUses() {}
@@ -28,7 +29,12 @@ public final class TenantUses implements TransactionParticipant {
         firstStepIndexesByRole.putIfAbsent(roleName, stepIndex);
     }
 
-    void recordSettings(Map<String, String> customSettings) {
+    @SuppressWarnings("ReferenceEquality")
+    public void recordSettings(Map<String, String> customSettings) {
+        if (customSettings == lastSettings) {
+            return;
+        }
+        lastSettings = customSettings;
         customSettings.forEach((name, value) ->
                 hasConflictingSettings |= !value.equals(firstSettings.computeIfAbsent(name, _ -> value)));
     }

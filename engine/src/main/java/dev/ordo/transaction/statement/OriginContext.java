@@ -50,6 +50,7 @@ import dev.ordo.transaction.request.TenantUses;
 import dev.ordo.transaction.sequence.SequenceParticipant;
 import dev.ordo.transaction.snapshot.StoredTableSizes;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -493,6 +494,9 @@ public final class OriginContext implements ExecutionContext, DetachedContexts {
         SiteFunctionEffects known = participants.find(SiteFunctionEffects.class);
         SiteFunctionEffects effects = known != null ? known : participants.add(new SiteFunctionEffects(client));
         effects.beginCall(name, getAttempt());
+        if (name.equals(CapturedSettings.FUNCTION_NAME)) {
+            recordCustomSettings(); // A statement may have changed one since it reported its objects.
+        }
         Object result = environment.siteCalls().callFunction(name, arguments, this);
         if (name.equals(CapturedSettings.FUNCTION_NAME) && getClusterVersion() >= ClusterVersion.CAPTURED_SETTINGS) {
             effects.captureSetting((String) arguments[0], (String) result, getAttempt());
@@ -527,6 +531,7 @@ public final class OriginContext implements ExecutionContext, DetachedContexts {
             if (!roleName.equals(client.getUserName())) {
                 TenantUses.getOrCreate(participants).recordRole(roleName, recording.getStepCount());
             }
+            recordCustomSettings();
             RequestIdParticipant requestId = participants.find(RequestIdParticipant.class);
             if (requestId != null) {
                 requestId.prepareObjectUse(recording);
@@ -535,6 +540,13 @@ public final class OriginContext implements ExecutionContext, DetachedContexts {
             if (requestId != null) {
                 requestId.checkObjectUse(oids, getAttempt());
             }
+        }
+    }
+
+    private void recordCustomSettings() {
+        Map<String, String> settings = client.listCustomSettings();
+        if (!settings.isEmpty()) {
+            TenantUses.getOrCreate(participants).recordSettings(settings);
         }
     }
 

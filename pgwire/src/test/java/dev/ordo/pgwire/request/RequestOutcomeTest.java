@@ -348,6 +348,30 @@ class RequestOutcomeTest extends ServerFixture {
         assertThat(client.lastReport).doesNotContainKey('D');
     }
 
+    /** The second body has its tenant's setting only within one statement. */
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "PERFORM set_config('app.tenant', tenant_name, true); secret = (SELECT passenger FROM bookings); SET LOCAL app.tenant = ''",
+                "secret = split_part(set_config('app.tenant', tenant_name, true) || ':' || (SELECT passenger FROM bookings) || set_config('app.tenant', '', true), ':', 2)"
+            })
+    void settingBeforeTheIdWithholdsTheResult(String body) throws IOException {
+        createTenants();
+        client.queryRows("""
+                GRANT ALL ON seats TO north; INSERT INTO bookings VALUES ('north1', 'Ada');
+                CREATE FUNCTION book_as(tenant_name text) RETURNS text LANGUAGE plpgsql AS $$ DECLARE secret text; BEGIN
+                  %s;
+                  PERFORM set_config('ordo.request_id', 'sale', true);
+                  %s;
+                  RETURN secret;
+                END $$""".formatted(body, SELL));
+        client.queryRows("SET ROLE north");
+        assertThat(client.queryRows("SELECT book_as('1')")).containsExactly("Ada");
+
+        assertThat(client.query("SELECT book_as('2')")).contains("E:OD001");
+        assertThat(client.lastReport).doesNotContainKey('D');
+    }
+
     @Test
     void retryWithTwoRolesLearnsOfTheCommit() throws IOException {
         createTenants();
