@@ -55,4 +55,8 @@ The same method, with a steal of at most 0.13 cores. Every run passed `ordo benc
 | p99, ms | 135.7, 135.4, 135.7 | 135.8, 135.4, 135.3 |
 
 By the medians, the peak takes 1% more CPU time and the checkouts 2% more, with overlapping ranges. The peak saturates this machine, where over 77% of the requests queue in the generator.
-Reads failed in all three runs with the fixes, and in one without them. Their cause was not traced.
+Reads failed in all three runs with the fixes, and in one without them. The generator counts a request as failed 5 s after its arrival, and these runs had medians of 2.8 to 4.4 s.
+
+Three sites and the generator on five cores of a busy machine show the same with both builds, at 4,000 updates and 120,000 reads a second. No read got an error, no update failed, and no site warned of its lease.
+In two alternating runs, e16199f4 answered 90,000 and 102,000 reads a second, and the build with the fixes 90,000 and 82,000. That machine was too noisy to compare those rates.
+That the reads of nine sites failed for the same reason is inferred.

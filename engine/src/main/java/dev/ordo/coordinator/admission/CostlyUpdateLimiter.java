@@ -167,7 +167,7 @@ public final class CostlyUpdateLimiter {
      */
     public @Nullable Permit acquirePermit(int statementHash, long timeoutNanos, Runnable interruptCheck) {
         long costNanos = findCostNanos(statementHash);
-        if (costNanos == NO_COST) {
+        if (costNanos == NO_COST || isExpiredExemption(statementHash, costNanos)) {
             setCost(statementHash, PENDING_COST);
         }
         if (costNanos != PENDING_COST && !isLimited(costNanos)) {
@@ -215,6 +215,13 @@ public final class CostlyUpdateLimiter {
         return isLimited(costNanos)
                 && clock.getAsLong() - completionNanos.get(statementHash & (SLOT_COUNT - 1))
                         < COST_LIFETIME_NANOS + COST_LIFETIME_FACTOR * costNanos;
+    }
+
+    /** An old execution outside the limited range may have had other parameters than the burst that follows it. */
+    private boolean isExpiredExemption(int statementHash, long costNanos) {
+        return costNanos >= 0
+                && !isLimited(costNanos)
+                && clock.getAsLong() - completionNanos.get(statementHash & (SLOT_COUNT - 1)) >= COST_LIFETIME_NANOS;
     }
 
     private static boolean isLimited(long costNanos) {

@@ -17,6 +17,8 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.IntSupplier;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class CostlyUpdateLimiterTest {
     private static final int COSTLY = 1;
@@ -118,6 +120,20 @@ class CostlyUpdateLimiterTest {
         Duration answerTime = permit == null ? waitTime : waitTime.plus(executionTime);
         assertStillFails(
                 "answerTime", () -> assertThat(answerTime).as("answerTime").isLessThanOrEqualTo(Duration.ofSeconds(3)));
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {0, 1400})
+    void grantsNoBurstAfterAnOldExecutionThatWasNotLimited(long costMillis) {
+        limiter.recordCost(COSTLY, Duration.ofMillis(costMillis).toNanos());
+        nowNanos.addAndGet(Duration.ofSeconds(2).toNanos());
+        for (int count = 0; count < 3; count++) {
+            assertThat(tryAcquireDuring(COSTLY, () -> {})).isPresent();
+        }
+
+        assertThat(tryAcquireDuring(COSTLY, () -> {})).isEmpty();
+        limiter.recordCost(COSTLY, Duration.ofMillis(costMillis).toNanos());
+        assertThat(tryAcquireDuring(COSTLY, () -> {})).isPresent();
     }
 
     @Test
