@@ -190,7 +190,7 @@ public final class SessionContext implements ClientContext {
         startupSettings.forEach((name, value) -> set(name, value, false));
         requestIdScope.checkCommit(false, null);
         settings.completeStartup(startupSettings.keySet());
-        provisionalDefaults = isCurrent ? null : new RoleDefaults(settings, user.settings(), startupSettings.keySet());
+        provisionalDefaults = isCurrent ? null : new RoleDefaults(settings, user.settings(), startupSettings);
     }
 
     public boolean hasProvisionalDefaults() {
@@ -333,7 +333,7 @@ public final class SessionContext implements ClientContext {
         }
         settings.set(name, value, isLocal);
         if (provisionalDefaults != null && setting != null && !isLocal) {
-            provisionalDefaults.recordChange(setting, value == null);
+            provisionalDefaults.recordChange(setting, value);
         }
     }
 

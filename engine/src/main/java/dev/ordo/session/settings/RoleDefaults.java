@@ -1,12 +1,14 @@
 package dev.ordo.session.settings;
 
 import com.google.common.collect.Sets;
+import dev.ordo.sql.type.DateOrder;
 import java.util.HashSet;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The role's defaults of a session that has logged in at a site without a lease. That site may lack an acknowledged change of
@@ -20,20 +22,28 @@ public final class RoleDefaults {
     private final Set<String> startupNames;
     private final Set<String> assignedNames = new HashSet<>();
 
-    /** Call it after settings has received defaults, and then the settings of the start-up packet, with startupNames. */
-    public RoleDefaults(SessionSettings settings, Map<String, String> defaults, Set<String> startupNames) {
+    /** Call it after settings has received defaults, and then startupSettings, which are those of the start-up packet. */
+    public RoleDefaults(SessionSettings settings, Map<String, String> defaults, Map<String, String> startupSettings) {
         this.settings = settings;
         this.appliedDefaults = defaults;
-        this.startupNames =
-                startupNames.stream().map(name -> name.toLowerCase(Locale.ROOT)).collect(Collectors.toSet());
+        this.startupNames = startupSettings.entrySet().stream()
+                .filter(entry -> overridesDefault(Setting.find(entry.getKey()), entry.getValue()))
+                .map(entry -> entry.getKey().toLowerCase(Locale.ROOT))
+                .collect(Collectors.toSet());
     }
 
-    /** Notes that the client has set or reset setting. */
-    public void recordChange(Setting setting, boolean isReset) {
+    /** A DateStyle without an order, as pgjdbc and the packaged PgBouncer send it, keeps the role's order. */
+    private static boolean overridesDefault(@Nullable Setting setting, String value) {
+        return setting != Setting.DATE_STYLE
+                || !Setting.DATE_STYLE.parseValue(value).equals(DateOrder.UNSPECIFIED.name());
+    }
+
+    /** Notes that the client has set setting to value, or has reset it if value is null. */
+    public void recordChange(Setting setting, @Nullable String value) {
         String name = setting.getDisplayName().toLowerCase(Locale.ROOT);
-        if (isReset) {
+        if (value == null) {
             assignedNames.remove(name);
-        } else {
+        } else if (overridesDefault(setting, value)) {
             assignedNames.add(name);
         }
     }

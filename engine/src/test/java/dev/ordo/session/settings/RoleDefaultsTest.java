@@ -11,6 +11,7 @@ import java.time.Duration;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** An acknowledged change of a role's defaults applies to each later login. */
@@ -55,6 +56,21 @@ class RoleDefaultsTest {
         cluster.getSite(3).setCutOff(false);
 
         assertThat(session.queryRows(query)).endsWith("Asia/Tokyo");
+    }
+
+    @ParameterizedTest
+    @CsvSource(
+            delimiter = '|',
+            value = {"ISO | ISO, DMY", "ISO, MDY | ISO, MDY"})
+    void lateDateOrderAppliesUnlessTheClientHasChosenOne(String dateStyle, String expectedStyle) {
+        cluster.getSite(3).setCutOff(true);
+        administrator.queryRows("ALTER ROLE ordo SET DateStyle = 'ISO, DMY'");
+        VirtualSession session =
+                new VirtualSession(cluster, 3, Map.of("user", "ordo", "DateStyle", dateStyle), "127.0.0.1");
+        session.queryRows("SET DateStyle = ISO");
+        cluster.getSite(3).setCutOff(false);
+
+        assertThat(session.queryRows("SHOW DateStyle")).containsExactly(expectedStyle);
     }
 
     @Test
