@@ -245,15 +245,17 @@ final class InsertCompiler {
         List<IndexLayout> uniqueIndexes = candidates.stream()
                 .filter(layout -> layout.getIndex().isDeclaredUnique())
                 .toList();
-        List<IndexLayout> arbiters = inferArbiters(clause, uniqueIndexes);
+        List<IndexLayout> arbiters = inferArbiters(clause, uniqueIndexes, true);
         if (arbiters.isEmpty()) {
             // A unique index on the widened result of a NULLIF makes that result unique too.
             arbiters = inferArbiters(
                     BoundTrees.transform(
                             clause, node -> node instanceof BoundExpression.NullIf nullIf ? nullIf.widen() : node),
-                    uniqueIndexes);
+                    uniqueIndexes,
+                    true);
         }
         if (arbiters.isEmpty()) {
+            checkPredicateParameters(clause, uniqueIndexes);
             throw new SqlException(
                     SqlState.INVALID_COLUMN_REFERENCE,
                     "there is no unique or exclusion constraint matching the ON CONFLICT specification");
@@ -261,7 +263,19 @@ final class InsertCompiler {
         return arbiters;
     }
 
-    private List<IndexLayout> inferArbiters(BoundStatement.OnConflict clause, List<IndexLayout> uniqueIndexes) {
+    /** Raises 0A000 if the value of a parameter of clause might select one of uniqueIndexes. A plan is compiled without those values. */
+    private void checkPredicateParameters(BoundStatement.OnConflict clause, List<IndexLayout> uniqueIndexes) {
+        if (!context.catalog.hasVersion5Semantics()
+                && !BoundTrees.findAll(clause.keyPredicate(), BoundExpression.Parameter.class)
+                        .isEmpty()
+                && !inferArbiters(clause, uniqueIndexes, false).isEmpty()) {
+            throw SqlException.unsupported("a parameter in the index predicate of ON CONFLICT")
+                    .withHint("Write the predicate with literals, as in the index.");
+        }
+    }
+
+    private List<IndexLayout> inferArbiters(
+            BoundStatement.OnConflict clause, List<IndexLayout> uniqueIndexes, boolean checksPredicate) {
         // The keys are compiled on their own slots, since naming a column here does not read it.
         LogicalPlan.TableRows keyRows = new LogicalPlan.TableRows(table, modification.rows.alias, context);
         ExpressionCompiler inference = new ExpressionCompiler(
@@ -273,18 +287,22 @@ final class InsertCompiler {
         Set<Scalar> keys = new HashSet<>(inference.compileAll(clause.keys()));
         List<Scalar> known = inference.compileConjuncts(clause.keyPredicate());
         return uniqueIndexes.stream()
-                .filter(layout -> isArbiter(layout.getIndex(), keyRows, keys, known))
+                .filter(layout -> hasKeys(layout.getIndex(), keyRows, keys)
+                        && (!checksPredicate || isPredicateImplied(layout.getIndex(), keyRows, known)))
                 .toList();
     }
 
-    private boolean isArbiter(Index index, LogicalPlan.TableRows keyRows, Set<Scalar> keys, List<Scalar> known) {
+    private boolean hasKeys(Index index, LogicalPlan.TableRows keyRows, Set<Scalar> keys) {
         return index.isValid()
                 && keys.equals(index.keys().stream()
                         .map(key -> context.compileKey(keyRows, key))
-                        .collect(Collectors.toSet()))
-                && (index.predicate() == null
-                        || LogicalPlan.splitConjuncts(context.compilePredicate(keyRows, index)).stream()
-                                .allMatch(required -> isImplied(known, required)));
+                        .collect(Collectors.toSet()));
+    }
+
+    private boolean isPredicateImplied(Index index, LogicalPlan.TableRows keyRows, List<Scalar> known) {
+        return index.predicate() == null
+                || LogicalPlan.splitConjuncts(context.compilePredicate(keyRows, index)).stream()
+                        .allMatch(required -> isImplied(known, required));
     }
 
     private boolean isImplied(List<Scalar> known, Scalar required) {
