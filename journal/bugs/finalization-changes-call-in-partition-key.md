@@ -1,6 +1,6 @@
 # The finalization changed a call in a partition key
 
-Status: fixed for a partition key at a finalization. Open for generated columns and checks, and for a restore of a backup of 0.4.0
+Status: fixed outside `public`, and for a partition key at a finalization. In `public`, open for generated columns and checks, and for a restore of a backup of 0.4.0
 
 Found by the independent test of operations. It is a regression of [the preference for a routine of the caller's schema](restored-index-uses-builtin-function.md), and no release has it.
 
@@ -8,12 +8,13 @@ Symptom: a partition key's quoted body called `unaccent`, which its schema also 
 
 Cause: cluster version 6 changes the meaning of that call, and only indexes were examined.
 
-Fix: `ordo_finalize_upgrade` gets 55000 until such a call is qualified. `ordo_outdated_definitions` lists it as `ambiguous call`, also for a generated column.
+Fix: outside `public`, the call keeps following the search path. Under a restore's empty path, a body that computes only partition keys gets the built-in function, as in 0.4.0; each partition's constraint checks the result.
+In `public`, `ordo_finalize_upgrade` gets 55000 until such a call is qualified. `ordo_outdated_definitions` lists it as `ambiguous call` in any schema, also for a generated column.
 
-Rejected without a prototype: keeping the former meaning for such routines. It depends on each writer's search path, which is not recorded, and a dump could not preserve it.
+Rejected without a prototype: keeping the former meaning in `public` too. A dump could not preserve it.
 
-Still open: generated values keep the results of the former function, checks are not validated again, and the restore of a backup changes the cluster version without the check.
+Still open, if the routines are in `public` and the writers' path lacks it: generated values keep the results of the former function, checks are not validated again, and the restore of a backup changes the cluster version without the check.
 
-**Cost:** the refusal also meets a key whose writers all had that schema in their path, and so would have stayed correct.
+**Cost:** the refusal also meets a key whose writers all had `public` in their path, and so would have stayed correct.
 
-Test: `HiddenRoutineTest.finalizationRequiresAQualifiedCallInAPartitionKey`. `generatedValueKeepsItsFunctionAtTheFinalization` is expected to fail.
+Test: `HiddenRoutineTest.finalizationRequiresAQualifiedCallInAPartitionKey` and `partitionKeyOutsidePublicKeepsItsFunction`. `generatedValueKeepsItsFunctionAtTheFinalization` is expected to fail.

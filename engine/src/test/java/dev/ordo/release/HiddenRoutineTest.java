@@ -92,6 +92,94 @@ class HiddenRoutineTest {
         }
     }
 
+    @ParameterizedTest
+    @CsvSource({"util, public", "public, sales"})
+    void wrapperWithAnOverloadOrAHelperDoesNotCallItself(String schemaName, String pathName) {
+        TestClient client = new VirtualCluster(1, 6).connect(1);
+        client.run("CREATE SCHEMA util");
+        client.searchPath = List.of(pathName);
+        for (String definition : List.of(
+                "hash_token(text) RETURNS bytea AS $$ SELECT digest($1, 'md5') $$",
+                "digest(text, text) RETURNS bytea AS 'SELECT %1$s.hash_token($1)'",
+                "unaccent(text) RETURNS text AS 'SELECT unaccent($1)'",
+                "unaccent(text[]) RETURNS text[] AS 'SELECT array_agg(%1$s.unaccent(word)) FROM unnest($1) word'")) {
+            client.run(("CREATE FUNCTION %1$s." + definition + " LANGUAGE sql").formatted(schemaName));
+        }
+
+        for (List<String> path : List.of(List.of(pathName), List.<String>of())) {
+            client.searchPath = path;
+            assertThat(client.run("SELECT (%1$s.unaccent(ARRAY['ü']))[1], length(%1$s.digest('a', 'md5'))"
+                            .formatted(schemaName)))
+                    .containsExactly("u,16");
+        }
+    }
+
+    @Test
+    void routineThatCallsAnotherBuiltinOverloadKeepsItsPrecedence() {
+        TestClient client = createStations(6);
+        client.run(
+                "CREATE OR REPLACE FUNCTION unaccent(text) RETURNS text IMMUTABLE LANGUAGE sql AS $$ SELECT unaccent('unaccent', replace($1, 'ü', 'ue')) $$");
+        client.run(INSERT_STATION);
+        client.searchPath = List.of();
+        assertThat(catchError(() -> client.run(INSERT_STATION)).code()).isEqualTo("23505");
+    }
+
+    private static TestClient createStationsOutsidePublic(VirtualCluster cluster) {
+        TestClient client = createStations(cluster);
+        client.run("CREATE SCHEMA sales");
+        client.run("ALTER FUNCTION unaccent SET SCHEMA sales");
+        client.run("ALTER FUNCTION search_key SET SCHEMA sales");
+        return client;
+    }
+
+    @Test
+    void routineOutsidePublicNeedsTheSearchPath() {
+        TestClient client = createStationsOutsidePublic(new VirtualCluster(1, 6));
+        client.run("CREATE FUNCTION sales.digest(date) RETURNS text RETURN 'summary'");
+        client.run(
+                "CREATE FUNCTION sales.hash_token(text) RETURNS bytea LANGUAGE sql AS $$ SELECT digest($1, 'md5') $$");
+        assertThat(client.run("SELECT sales.search_key('ü')")).containsExactly("u");
+        client.searchPath = List.of();
+        assertThat(catchError(() -> client.run(INSERT_STATION)).code()).isEqualTo("42725");
+        assertThat(client.run("SELECT length(sales.hash_token('a'))")).containsExactly("16");
+    }
+
+    @Test
+    void partitionKeyOutsidePublicKeepsItsFunction() {
+        VirtualCluster cluster = new VirtualCluster(1, 5);
+        TestClient client = createStationsOutsidePublic(cluster);
+        client.run("DROP TABLE stations");
+        client.run("CREATE TABLE stops (name text) PARTITION BY LIST (sales.search_key(name))");
+        client.run("CREATE TABLE main_stops PARTITION OF stops FOR VALUES IN ('Zurich')");
+        client.run("INSERT INTO stops VALUES ('Zürich')");
+        // The virtual sites announce version 5 until finalizeUpgrade.
+        assertThatThrownBy(() -> client.queryOnWorker("SELECT ordo_finalize_upgrade()"))
+                .hasMessageContaining("not all sites support");
+        client.rollback();
+        cluster.finalizeUpgrade();
+
+        client.run("INSERT INTO stops VALUES ('Zürich')");
+        client.searchPath = List.of();
+        client.run("INSERT INTO public.main_stops VALUES ('Zürich')");
+        client.searchPath = List.of("public");
+        client.run("CREATE TABLE depots (name text, key text GENERATED ALWAYS AS (sales.search_key(name)) STORED)");
+        client.searchPath = List.of();
+        assertThat(catchError(() -> client.run("INSERT INTO public.depots VALUES ('Zürich')"))
+                        .code())
+                .isEqualTo("42725");
+    }
+
+    @Test
+    void writersWithDifferentSearchPathsComputeTheSameKey() {
+        TestClient client = createStationsOutsidePublic(new VirtualCluster(1, 6));
+        client.run(INSERT_STATION);
+        client.searchPath = List.of("sales");
+        client.run(INSERT_STATION + " ON CONFLICT DO NOTHING");
+        List<String> rows = client.run("SELECT count(name) FROM public.stations");
+
+        ExpectedFailure.assertStillFails("\"2\"", () -> assertThat(rows).containsExactly("1"));
+    }
+
     @Test
     void overloadKeepsCallingTheUsersRoutineUnderAnEmptySearchPath() {
         TestClient client = createStations(6);

@@ -7,8 +7,8 @@ import dev.ordo.sql.ast.DdlStatement.ParameterMode;
 import dev.ordo.sql.ast.Expression;
 import dev.ordo.sql.bound.BoundExpression;
 import dev.ordo.sql.bound.FunctionId;
+import dev.ordo.sql.catalog.BuiltinNamesakes;
 import dev.ordo.sql.catalog.Catalog;
-import dev.ordo.sql.catalog.ReachableRoutines;
 import dev.ordo.sql.catalog.Routine;
 import dev.ordo.sql.catalog.RowTypes;
 import dev.ordo.sql.error.PostgresNames;
@@ -61,6 +61,9 @@ final class CallResolver {
     /** The names of the last arguments. */
     private final List<String> argumentNames = new ArrayList<>();
 
+    /** The routine with the call, if choosing one of routines has to raise 42725. */
+    private @Nullable Routine ambiguousCaller;
+
     CallResolver(ExpressionAnalyzer expressions, Expression.FunctionCall call) {
         this.expressions = expressions;
         this.analyzer = expressions.analyzer;
@@ -89,23 +92,14 @@ final class CallResolver {
         if (caller == null || caller.searchPath() != null || catalog.hasVersion5Semantics()) {
             return List.of();
         }
-        List<Routine> siblings = ReachableRoutines.listSiblingsOfBuiltin(caller, name, catalog);
-        if (siblings.isEmpty()
+        List<Routine> preferredRoutines = BuiltinNamesakes.listPreferred(caller, name, catalog);
+        if (preferredRoutines.isEmpty()
                 && analyzer.context.searchPath().stream()
                         .allMatch(schema -> schema.isEmpty() || schema.equals("pg_catalog"))) {
-            List<Routine> namesakes =
-                    catalog.getRoutines(call.name(), catalog.getDefinitionSearchPath(caller.schemaOid()));
-            if (ReachableRoutines.hasImplementation(namesakes)) {
-                throw SqlException.format(
-                                SqlState.AMBIGUOUS_FUNCTION,
-                                "function %s in the body of %s is not unique",
-                                name,
-                                caller.name())
-                        .withHint("Write pg_catalog.%s or %s."
-                                .formatted(name, catalog.getQualifiedName(namesakes.getFirst())));
-            }
+            ambiguousCaller = caller;
+            return BuiltinNamesakes.listAmbiguous(caller, name, catalog);
         }
-        return siblings;
+        return preferredRoutines;
     }
 
     /** Returns whether a user-defined routine has the name. */
@@ -132,6 +126,14 @@ final class CallResolver {
                     function.body() instanceof FunctionBody.Aggregate
                             ? Kind.AGGREGATE
                             : function.body() instanceof FunctionBody.SetReturning ? Kind.SET_RETURNING : Kind.SCALAR);
+        }
+        if (ambiguousCaller != null) {
+            throw SqlException.format(
+                            SqlState.AMBIGUOUS_FUNCTION,
+                            "function %s in the body of %s is not unique",
+                            name,
+                            ambiguousCaller.name())
+                    .withHint("Write pg_catalog.%s or %s.".formatted(name, analyzer.catalog.getQualifiedName(routine)));
         }
         List<BoundExpression> values = analyzer.coercions.coerceArguments(function, arguments);
         if (routine.isProcedure() != isProcedure) {

@@ -138,13 +138,15 @@ public final class FunctionRevisions {
         }
         return expressions.isEmpty() || !catalog.hasVersion5Semantics()
                 ? List.of()
-                : ReachableRoutines.listCallersOfSiblings(expressions, catalog);
+                : BuiltinNamesakes.listCallers(expressions, catalog);
     }
 
     /** Raises 55000 if the finalization of cluster version 6 could leave rows outside the partitions of their keys. */
     public static void checkPartitionKeys(Catalog catalog) {
         for (Table table : catalog.getObjects(Table.class)) {
-            List<Routine> callers = listAmbiguousCallers(table, false, catalog);
+            List<Routine> callers = listAmbiguousCallers(table, false, catalog).stream()
+                    .filter(caller -> caller.schemaOid() == Schema.PUBLIC_OID)
+                    .toList();
             if (!callers.isEmpty()) {
                 throw SqlException.format(
                                 SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
@@ -217,7 +219,7 @@ public final class FunctionRevisions {
                         .anyMatch(word -> HIDING_FUNCTION_NAME.matcher(word).matches()
                                 ? catalog.getObjects(Routine.class).stream()
                                         .anyMatch(callee -> callee.name().equals(word))
-                                : !ReachableRoutines.listSiblingsOfBuiltin(routine, word, catalog)
+                                : !BuiltinNamesakes.listSiblings(routine, word, catalog)
                                         .isEmpty()));
     }
 

@@ -1,7 +1,6 @@
 package dev.ordo.sql.catalog;
 
-import dev.ordo.sql.error.SqlException;
-import dev.ordo.sql.parser.Lexer;
+import dev.ordo.sql.ast.DdlStatement.ParameterMode;
 import dev.ordo.sql.parser.Token;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -9,10 +8,9 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
-import java.util.stream.IntStream;
 
 /** A name that is followed by a list in parentheses, in the tokens of a quoted body. {@code AT TIME ZONE} is a call of timezone. */
-record QuotedCall(String name, List<List<Token>> arguments) {
+record QuotedCall(String name, boolean isQualified, List<List<Token>> arguments) {
     private static final Set<String> SUBSTRING_SEPARATORS = Set.of("from", "for", "similar", "escape");
 
     /** A parenthesis or bracket that is not closed yet. */
@@ -25,12 +23,13 @@ record QuotedCall(String name, List<List<Token>> arguments) {
             Token token = tokens.get(index);
             Token previous = tokens.get(index - 1);
             if (previous.is("zone") && index > 2 && tokens.get(index - 3).is("at")) {
-                calls.add(new QuotedCall("timezone", List.of(List.of(token), List.of())));
+                calls.add(new QuotedCall("timezone", false, List.of(List.of(token), List.of())));
             }
             boolean isEnd = token.is(")") || token.is("]");
             if (token.is("(") || token.is("[")) {
                 String name = token.is("(") && previous.isLabel() ? previous.text() : "";
-                openLists.push(new OpenList(new QuotedCall(name, new ArrayList<>()), index + 1));
+                boolean isQualified = index > 1 && tokens.get(index - 2).is(".");
+                openLists.push(new OpenList(new QuotedCall(name, isQualified, new ArrayList<>()), index + 1));
             } else if (!openLists.isEmpty()
                     && (isEnd || openLists.element().call.isSeparator(token))) {
                 OpenList list = openLists.pop();
@@ -45,19 +44,26 @@ record QuotedCall(String name, List<List<Token>> arguments) {
         return calls;
     }
 
-    /** Returns whether the quoted body of routine has a call of name without a schema. */
-    static boolean hasUnqualifiedCall(Routine routine, String name) {
-        List<Token> tokens;
-        try {
-            tokens = Lexer.tokenize(routine.body());
-        } catch (SqlException _) {
-            return false; // It cannot run.
-        }
-        return IntStream.range(1, tokens.size() - 1)
-                .anyMatch(index -> tokens.get(index).isLabel()
-                        && tokens.get(index).text().equals(name)
-                        && tokens.get(index + 1).is("(")
-                        && !tokens.get(index - 1).is("."));
+    /** Returns the calls in the quoted body of routine. */
+    static List<QuotedCall> listCalls(Routine routine) {
+        return listCalls(ReachableRoutines.listTokens(routine));
+    }
+
+    boolean isUnqualifiedCallOf(String functionName) {
+        return !isQualified && name.equals(functionName);
+    }
+
+    /** Returns whether routine accepts the number of arguments. */
+    boolean fitsParameters(Routine routine) {
+        List<Routine.Parameter> parameters = routine.getCallParameters();
+        long argumentCount =
+                arguments.stream().filter(argument -> !argument.isEmpty()).count();
+        return argumentCount
+                        >= parameters.stream()
+                                .filter(parameter -> parameter.defaultValue() == null)
+                                .count()
+                && (argumentCount <= parameters.size()
+                        || parameters.stream().anyMatch(parameter -> parameter.mode() == ParameterMode.VARIADIC));
     }
 
     private boolean isSeparator(Token token) {

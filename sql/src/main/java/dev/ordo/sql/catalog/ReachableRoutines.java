@@ -5,10 +5,8 @@ import com.google.common.base.Suppliers;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Multimaps;
-import dev.ordo.sql.ast.QualifiedName;
 import dev.ordo.sql.ast.TableConstraint.ReferentialAction;
 import dev.ordo.sql.error.SqlException;
-import dev.ordo.sql.function.ExtensionFunctions;
 import dev.ordo.sql.function.FunctionRegistry;
 import dev.ordo.sql.parser.Lexer;
 import dev.ordo.sql.parser.Token;
@@ -50,6 +48,11 @@ public final class ReachableRoutines {
     /** Returns the routines that the expressions of index can run, and with followsViews the views that they can read. */
     static List<SchemaObject> listCodeOfIndex(Index index, boolean followsViews, Catalog catalog) {
         return listCodeOfExpressions(index.getExpressions(), followsViews, catalog);
+    }
+
+    /** Returns the routines that expressions can run, also through views. */
+    public static List<Routine> listForExpressions(List<StoredTree> expressions, Catalog catalog) {
+        return selectRoutines(listCodeOfExpressions(expressions, true, catalog));
     }
 
     private static List<SchemaObject> listCodeOfExpressions(
@@ -111,7 +114,7 @@ public final class ReachableRoutines {
     }
 
     /** Returns the tokens of the body of routine, up to END. One with a lexical error cannot run, and has none. */
-    private static List<Token> listTokens(Routine routine) {
+    static List<Token> listTokens(Routine routine) {
         try {
             return Lexer.tokenize(routine.body());
         } catch (SqlException _) {
@@ -285,46 +288,6 @@ public final class ReachableRoutines {
                 .collect(Collectors.toSet());
     }
 
-    /**
-     * Returns the routines that take precedence over the extension's function called name in the quoted body of caller, under any search
-     * path: those of its own schema whose owner it trusts.
-     */
-    public static List<Routine> listSiblingsOfBuiltin(Routine caller, String name, Catalog catalog) {
-        if (caller.searchPath() != null || !ExtensionFunctions.NAMES.contains(name)) {
-            return List.of();
-        }
-        List<Routine> siblings =
-                catalog
-                        .getRoutines(
-                                new QualifiedName(
-                                        catalog.getSchema(caller.schemaOid()).name(), name),
-                                List.of())
-                        .stream()
-                        .filter(routine -> routine.header().ownerOid()
-                                        == caller.header().ownerOid()
-                                || catalog.getRole(routine.header().ownerOid()).isSuperuser())
-                        .toList();
-        return hasImplementation(siblings) ? siblings : List.of();
-    }
-
-    /**
-     * Returns whether one of the overloads of a built-in function's name does not call that name. Otherwise they are wrappers of the
-     * built-in function, which would call themselves if they replaced it.
-     */
-    public static boolean hasImplementation(List<Routine> overloads) {
-        return overloads.stream().anyMatch(routine -> !QuotedCall.hasUnqualifiedCall(routine, routine.name()));
-    }
-
-    /** Returns the routines that expressions can run, and in which {@link #listSiblingsOfBuiltin} can change a call. */
-    public static List<Routine> listCallersOfSiblings(List<StoredTree> expressions, Catalog catalog) {
-        return selectRoutines(listCodeOfExpressions(expressions, true, catalog)).stream()
-                .filter(routine -> ExtensionFunctions.NAMES.stream()
-                        .anyMatch(name ->
-                                !listSiblingsOfBuiltin(routine, name, catalog).isEmpty()
-                                        && QuotedCall.hasUnqualifiedCall(routine, name)))
-                .toList();
-    }
-
     private static List<String> listWords(String name) {
         return WORD.matcher(Ascii.toLowerCase(name))
                 .results()
@@ -362,7 +325,7 @@ public final class ReachableRoutines {
                         .filter(word ->
                                 schemaOidsByName.getOrDefault(word, Set.of()).size()
                                         > (!catalog.hasVersion5Semantics()
-                                                        && !listSiblingsOfBuiltin(routine, word, catalog)
+                                                        && !BuiltinNamesakes.listPreferred(routine, word, catalog)
                                                                 .isEmpty()
                                                 ? 2
                                                 : 1)))
