@@ -3,8 +3,10 @@ package dev.ordo.changestream.pgoutput;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.ordo.pgwire.testkit.ServerFixture;
+import dev.ordo.sql.ExpectedFailure;
 import java.io.IOException;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -82,6 +84,10 @@ class PublicationChangeTest extends ServerFixture {
             "ALTER TABLE fares ADD share text DEFAULT 'about ' || pi()"            | other values    | Run that DDL
             ALTER TABLE fares ADD opening timestamptz DEFAULT '2027-01-01 08:00IST' | other values   | Run that DDL
             ALTER TABLE fares ADD opening timestamptz DEFAULT timestamp '2027-01-01' AT TIME ZONE 'est' | other values | Run that DDL
+            CREATE FUNCTION format_day(date) RETURNS text IMMUTABLE RETURN $1::text / ALTER TABLE fares ADD label text DEFAULT format_day('2027-01-02') | other values | Run that DDL
+            CREATE FUNCTION format_day(date) RETURNS text IMMUTABLE LANGUAGE sql AS 'SELECT $1::text' / ALTER TABLE fares ADD label text DEFAULT format_day('2027-01-02') | other values | Run that DDL
+            CREATE FUNCTION get_label(text DEFAULT pi()::text) RETURNS text IMMUTABLE RETURN $1 / ALTER TABLE fares ADD label text DEFAULT get_label() | other values | Run that DDL
+            ALTER TABLE fares ADD zone text / ALTER TABLE fares ADD opening timestamptz GENERATED ALWAYS AS (timestamp '2027-01-01' AT TIME ZONE zone) STORED | other values | Run that DDL
             ALTER TABLE fares ADD code bytea / ALTER TABLE fares ALTER code TYPE text | gets the type | Run that DDL
             ALTER TABLE fares ADD share float8 / ALTER TABLE fares ALTER share TYPE text | gets the type | Run that DDL
             DROP PUBLICATION sales / INSERT INTO fares VALUES (1) / CREATE PUBLICATION sales FOR TABLE seats, fares | published again | so copy them
@@ -92,6 +98,17 @@ class PublicationChangeTest extends ServerFixture {
             assertThat(consumer.readTransaction()).containsExactly(TestConsumer.STOP);
             assertThat(consumer.getErrorField('D')).contains(expectedReason);
             assertThat(consumer.getErrorField('H')).contains(expectedHint);
+        }
+    }
+
+    @Test
+    void streamStopsAtAConversionInsideAQuotedBody() throws IOException {
+        runTransactions(
+                "CREATE FUNCTION get_label() RETURNS text IMMUTABLE LANGUAGE sql AS 'SELECT pi()::text' / ALTER TABLE fares ADD label text DEFAULT get_label()");
+        try (TestConsumer consumer = startConsumer("sales")) {
+            var messages = consumer.readTransaction();
+            ExpectedFailure.assertStillFails(
+                    LAST_CHANGE, () -> assertThat(messages).containsExactly(TestConsumer.STOP));
         }
     }
 
@@ -133,6 +150,7 @@ class PublicationChangeTest extends ServerFixture {
                 "ALTER TABLE fares ADD opening timestamptz DEFAULT '2027-01-01 08:00+01', ADD delay interval DEFAULT '1 day', ADD size int DEFAULT length('today')",
                 "CREATE VIEW fees AS SELECT 1 AS fee / CREATE OR REPLACE VIEW fees AS SELECT 2 AS fee / GRANT SELECT ON tolls TO PUBLIC / ALTER VIEW base_tolls RENAME TO first_tolls",
                 "ALTER TABLE fares ADD due date GENERATED ALWAYS AS (date '2027-01-01' + id) STORED",
+                "ALTER TABLE fares ADD tax text DEFAULT get_tax(1), ADD opening timestamptz DEFAULT timestamp '2027-01-01' AT TIME ZONE 'Europe/Zurich'",
                 "ALTER TABLE fares ADD zone text DEFAULT 'IST', ADD code text DEFAULT 1.5, ADD share float8 DEFAULT pi(), ADD day date DEFAULT '2027-01-02'",
                 "ALTER TABLE fares ADD opening timestamptz DEFAULT '2027-01-01 08:00 CEST', ADD closing timestamptz DEFAULT '2027-01-01 08:00 Europe/Istanbul'",
                 "ALTER TABLE drafts ADD day date DEFAULT 'today'; ALTER TABLE fares ADD day date DEFAULT NULL",

@@ -210,7 +210,8 @@ final class ColumnCommands {
         if (context.support.hasSessionDependentLiteral(catalog, table, source.expression(), kind, type)
                 || SubscriberSettings.mayChangeValue(
                         context.support.analyzeExpression(catalog, table, source.expression(), kind, type),
-                        source.text())) {
+                        source.text(),
+                        catalog)) {
             context.execution.reportSchemaEvent(new SchemaEvent.SessionDependentSource(definition.name()));
         }
     }
