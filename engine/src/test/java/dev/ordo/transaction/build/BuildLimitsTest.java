@@ -97,6 +97,21 @@ class BuildLimitsTest {
         }
     }
 
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "ALTER TABLE documents ADD CHECK (cardinality(string_to_array(body, NULL)::char(1000000)[]) > 0)",
+                "SELECT cardinality(string_to_array(body, NULL)::char(1000000)[]) FROM documents WHERE id = 7",
+                "SELECT cardinality(array_fill('a'::text, ARRAY[300])::char(1000000)[])"
+            })
+    void paddingOfAnArrayCountsTowardTheMemoryLimit(String statement) {
+        createDocuments(ClusterVersion.SUPPORTED);
+        other.run("UPDATE documents SET body = repeat('x', 300) WHERE id = 7");
+        cluster.settle();
+
+        assertThat(catchError(() -> client.execute(statement)).code()).isEqualTo("54000");
+    }
+
     @Test
     void lateRowThatNoHeapHoldsIsRefusedAtVersion5() {
         createDocuments(5);

@@ -316,8 +316,13 @@ public final class WireFormat {
         checkFormat(elementCount >= 0, type);
         Values.checkArrayLength(elementCount);
         List<@Nullable Object> elements = new ArrayList<>();
+        long paddedBytes = 0;
         for (int i = 0; i < elementCount; i++) {
             int length = in.readInt();
+            if (length != -1 && Modifiers.isPaddedArray(type)) {
+                paddedBytes += type.elementType().precision();
+                context.reservePadding(paddedBytes);
+            }
             elements.add(length == -1 ? null : decode(type.elementType(), true, in.readBytes(length), context));
         }
         return elements;

@@ -589,6 +589,13 @@ public final class Execution extends ForwardingContext implements CatalogContext
     }
 
     @Override
+    public void reservePadding(long byteCount) {
+        if (!isReplay && !catalog.hasVersion5Semantics()) {
+            reserveResult(byteCount);
+        }
+    }
+
+    @Override
     public boolean isReplay() {
         return isReplay;
     }

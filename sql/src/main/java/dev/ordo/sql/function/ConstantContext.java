@@ -8,7 +8,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The context of computations that cannot depend on a session, such as the folding of immutable functions. */
 public final class ConstantContext implements FunctionContext {
-    public static final ConstantContext INSTANCE = new ConstantContext(SqlTimeZone.UTC, null, Long.MAX_VALUE, null);
+    public static final ConstantContext INSTANCE =
+            new ConstantContext(SqlTimeZone.UTC, null, Long.MAX_VALUE, null, false);
 
     private static final SqlTimeZone OTHER_TIME_ZONE = SqlTimeZone.ofOffset(-43_020);
     private static final int MAX_VALUE_BYTES = 1 << 20;
@@ -20,6 +21,7 @@ public final class ConstantContext implements FunctionContext {
     private final SqlTimeZone timeZone;
     private final @Nullable WorkBudget budget;
     private final long maxResultBytes;
+    private final boolean limitsPadding;
 
     /** Receives the costs of a folding for replay; null for any other computation. */
     private final @Nullable LongConsumer costAccount;
@@ -28,7 +30,9 @@ public final class ConstantContext implements FunctionContext {
             SqlTimeZone timeZone,
             @Nullable WorkBudget budget,
             long maxResultBytes,
-            @Nullable LongConsumer costAccount) {
+            @Nullable LongConsumer costAccount,
+            boolean limitsPadding) {
+        this.limitsPadding = limitsPadding;
         this.costAccount = costAccount;
         this.timeZone = timeZone;
         this.budget = budget;
@@ -41,12 +45,24 @@ public final class ConstantContext implements FunctionContext {
      */
     public static ConstantContext createForFolding(
             WorkBudget budget, long allowedResultBytes, @Nullable LongConsumer costAccount) {
-        return new ConstantContext(SqlTimeZone.UTC, budget, allowedResultBytes + MAX_VALUE_BYTES, costAccount);
+        return new ConstantContext(SqlTimeZone.UTC, budget, allowedResultBytes + MAX_VALUE_BYTES, costAccount, false);
     }
 
     /** A result that differs between this context and the returned one depends on the time zone. */
     public ConstantContext withOtherTimeZone() {
-        return new ConstantContext(OTHER_TIME_ZONE, budget, maxResultBytes, costAccount);
+        return new ConstantContext(OTHER_TIME_ZONE, budget, maxResultBytes, costAccount, limitsPadding);
+    }
+
+    /** Returns a context in which {@link #reservePadding} has the limit of other results. */
+    public ConstantContext withPaddingLimit() {
+        return new ConstantContext(timeZone, budget, maxResultBytes, costAccount, true);
+    }
+
+    @Override
+    public void reservePadding(long byteCount) {
+        if (limitsPadding && !isReplay()) {
+            reserveResult(byteCount);
+        }
     }
 
     @Override

@@ -36,7 +36,11 @@ public final class Casts {
         if (target.modifier() < 0 || (source.isSameAs(target) && source.modifier() == target.modifier())) {
             return cast;
         }
-        return (value, valueContext) -> Modifiers.apply(target, cast.apply(value, valueContext), context == EXPLICIT);
+        return (value, valueContext) -> {
+            Object converted = cast.apply(value, valueContext);
+            Modifiers.reservePadding(target, converted, valueContext);
+            return Modifiers.apply(target, converted, context == EXPLICIT);
+        };
     }
 
     /** As {@link #find}, but raises 42846 if there is no cast. */

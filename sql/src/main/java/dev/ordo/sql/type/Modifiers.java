@@ -6,6 +6,7 @@ import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Enforces type modifiers: the length of strings and the precision of numerics and times. */
@@ -36,6 +37,19 @@ public final class Modifiers {
             }
             default -> value;
         };
+    }
+
+    /** Reserves the result of {@link #apply} if type is an array of {@code char(n)}, which can be far larger than value. */
+    static void reservePadding(SqlType type, Object value, ValueContext context) {
+        if (isPaddedArray(type)) {
+            context.reservePadding(
+                    Values.asList(value).stream().filter(Objects::nonNull).count()
+                            * type.elementType().precision());
+        }
+    }
+
+    public static boolean isPaddedArray(SqlType type) {
+        return type.isArray() && type.modifier() >= 0 && type.elementType().kind() == TypeKind.PADDED_TEXT;
     }
 
     private static String fitString(SqlType type, String text, boolean isExplicit) {

@@ -50,6 +50,11 @@ public interface ValueContext {
         Values.checkMemory(byteCount);
     }
 
+    /** As {@link #reserveResult}, for an array of {@code char(n)}. Replay charges that as a cost, and cluster version 5 not at all. */
+    default void reservePadding(long byteCount) {
+        reserveResult(byteCount);
+    }
+
     /**
      * Reports that parsing, planning or decoding a row takes byteCount bytes. A first execution reserves the largest count of its
      * statement, and may throw as for a row. Replay has its own limits, and ignores it.

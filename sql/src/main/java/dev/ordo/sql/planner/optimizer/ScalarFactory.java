@@ -105,7 +105,10 @@ public final class ScalarFactory {
                 constants.chargeBudget(WorkBudget.estimateWork(value));
             }
             ValueCosts.chargeCast(value, constant.getType(), target, constants);
-            return new Scalar.Constant(target, cast.apply(value, constants));
+            return new Scalar.Constant(
+                    target,
+                    cast.apply(
+                            value, context.catalog.hasVersion5Semantics() ? constants : constants.withPaddingLimit()));
         } catch (SqlException _) {
             return null;
         }
