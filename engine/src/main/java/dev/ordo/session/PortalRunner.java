@@ -37,6 +37,9 @@ final class PortalRunner {
     /** A row on its way out exists as values, and in a buffer that is copied when it grows. */
     private static final int OUTPUT_COPY_COUNT = 4;
 
+    /** COPY TO also holds it as a field, and as a message in which escapes can double it. */
+    private static final int ENCODED_OUTPUT_COPY_COUNT = 8;
+
     final BoundQueries boundQueries;
     private final SessionContext context;
     private final ResponseWriter writer;
@@ -293,7 +296,8 @@ final class PortalRunner {
                 return null;
             }
             if (portal.isStreaming) {
-                context.memory.reserveValue(OUTPUT_COPY_COUNT * HeapEstimates.estimateRowBytes(row));
+                int copyCount = portal.copyEncoder != null ? ENCODED_OUTPUT_COPY_COUNT : OUTPUT_COPY_COUNT;
+                context.memory.reserveValue(copyCount * HeapEstimates.estimateRowBytes(row));
             }
             if (portal.copyEncoder != null) {
                 portal.copyEncoder.writeRow(row, block.valueContext);

@@ -53,17 +53,23 @@ public final class CopyCommands {
             }
             load = new CopyLoad(copy, context, block, portal, mode);
         }
-        if (!load.isCommittingPart()) {
-            bufferReservation.resize(load.getBufferBytes());
-        }
+        reserveBuffers(load);
         Suspension suspension = load.run(mode);
         if (suspension == null) {
             portal.result = new CommandResult("COPY " + load.getRowCount());
             CopyLoad completed = load;
             endLoad();
             completed.offerRepetition();
+        } else {
+            reserveBuffers(load); // They have grown, and the client may send nothing for long.
         }
         return suspension;
+    }
+
+    private void reserveBuffers(CopyLoad running) {
+        if (!running.isCommittingPart()) {
+            bufferReservation.resize(running.getBufferBytes());
+        }
     }
 
     public boolean isLoading() {

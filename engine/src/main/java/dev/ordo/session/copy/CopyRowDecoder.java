@@ -19,6 +19,9 @@ import org.jspecify.annotations.Nullable;
 public final class CopyRowDecoder {
     private static final int MAX_QUOTED_LENGTH = 100;
 
+    /** Until it is inserted, a row exists as its fields' bytes, as values, and encoded for the table and for a repetition. */
+    private static final int ROW_COPY_COUNT = 3;
+
     private final String tableName;
     private final List<ResultColumn> columns;
     private final CopyOptions options;
@@ -62,6 +65,11 @@ public final class CopyRowDecoder {
         } catch (SqlException e) {
             throw addLineContext(e);
         }
+        long rowBytes = 0;
+        for (int length : reader.fieldLengths) {
+            rowBytes += Math.max(length, 0);
+        }
+        context.reserveResult(ROW_COPY_COUNT * rowBytes);
         @Nullable Object[] row = new Object[columns.size()];
         for (int index = 0; index < row.length; index++) {
             if (reader.fieldLengths[index] != CopyRowReader.NULL_LENGTH) {

@@ -20,11 +20,14 @@ public final class CopyRowEncoder {
     /** The escapes of the consecutive characters from backspace to carriage return. */
     private static final String ESCAPE_LETTERS = "btnvfr";
 
+    /** No account covers the buffers between two rows, so larger ones are dropped. */
+    private static final int MAX_RETAINED_BYTES = 256 << 10;
+
     private final List<ResultColumn> columns;
     private final CopyOptions options;
     private final Consumer<ByteWriter> consumer;
-    private final ByteWriter message = new ByteWriter();
-    private final ByteWriter field = new ByteWriter();
+    private ByteWriter message = new ByteWriter();
+    private ByteWriter field = new ByteWriter();
     private boolean hasSentMessage;
 
     public CopyRowEncoder(List<ResultColumn> columns, CopyOptions options, Consumer<ByteWriter> consumer) {
@@ -77,6 +80,10 @@ public final class CopyRowEncoder {
         consumer.accept(content);
         hasSentMessage = true;
         content.truncate(0);
+        if (message.array().length + (long) field.array().length > MAX_RETAINED_BYTES) {
+            message = new ByteWriter();
+            field = new ByteWriter();
+        }
     }
 
     private void beginField(int index) {
