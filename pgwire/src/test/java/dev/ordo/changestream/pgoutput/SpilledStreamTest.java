@@ -5,7 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.ordo.pgwire.testkit.ServerFixture;
 import dev.ordo.pgwire.testkit.TestServer;
 import dev.ordo.pgwire.testkit.WireClient;
+import dev.ordo.sql.ExpectedFailure;
 import java.io.IOException;
+import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Nested;
 import org.junit.jupiter.api.Test;
@@ -101,6 +103,19 @@ class SpilledStreamTest {
                 consumer.startStream("sales");
                 assertThat(consumer.readTransaction()).containsExactly("D seats K(id=1)");
             }
+        }
+
+        @Test
+        void loadedTableIsAttachedToAPublishedParent() throws IOException {
+            client.queryRows(
+                    "CREATE TABLE archive (LIKE staging) PARTITION BY LIST (id); ALTER PUBLICATION sales ADD TABLE archive");
+            client.queryRows(CREATE_SLOT);
+            List<String> responses = client.query(
+                    "BEGIN; INSERT INTO staging %s; ALTER TABLE archive ATTACH PARTITION staging DEFAULT; COMMIT"
+                            .formatted(LARGE_QUERY));
+
+            ExpectedFailure.assertStillFails(
+                    "E:54000", () -> assertThat(responses).contains("C:COMMIT"));
         }
 
         @Test
