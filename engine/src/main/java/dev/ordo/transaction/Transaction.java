@@ -491,6 +491,7 @@ public final class Transaction {
     public void detach() {
         isDetached = true;
         state.context.forbidRowLocks();
+        state.context.getSequences().freezeCurrentValues();
     }
 
     /** Ends the transaction and returns its result, unless its commit has to go through the order. */

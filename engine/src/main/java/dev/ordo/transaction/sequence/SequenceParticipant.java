@@ -38,6 +38,8 @@ public final class SequenceParticipant implements TransactionParticipant {
     /** The session's {@code currval} and {@code lastval} before attempt changed them. */
     private record SavedValues(StatementAttempt attempt, Runnable restoration) {}
 
+    private record FrozenValues(Map<Integer, Long> valuesByOid, int lastOid) {}
+
     private record TakenValue(Sequence sequence, long value) {}
 
     private final SessionSequences session;
@@ -57,6 +59,9 @@ public final class SequenceParticipant implements TransactionParticipant {
 
     /** Null, or the values from the site's blocks since {@link #beginSpeculation}. */
     private @Nullable List<TakenValue> speculativeValues;
+
+    /** Null before {@link #freezeCurrentValues}. */
+    private @Nullable FrozenValues frozenValues;
 
     private @Nullable Catalog latestCatalog;
     private long latestCatalogSeqno;
@@ -213,6 +218,16 @@ public final class SequenceParticipant implements TransactionParticipant {
         return committed.findObject(sequence.oid()) instanceof Sequence stored ? stored : null;
     }
 
+    /** Makes {@code currval} and {@code lastval} ignore the session's later transactions. This one must not change a sequence. */
+    public void freezeCurrentValues() {
+        frozenValues = new FrozenValues(Map.copyOf(session.currentValuesByOid), session.lastOid);
+    }
+
+    /** Returns the OID of the sequence whose current value is {@code lastval}, or 0. */
+    public int getLastOid() {
+        return frozenValues != null ? frozenValues.lastOid : session.getLastOid();
+    }
+
     /** Implements {@code currval}, or {@code lastval} if sequence is null. */
     public long getCurrentValue(@Nullable Sequence sequence, StatementAttempt attempt) {
         attempt.disableReplay("it calls currval or lastval");
@@ -224,7 +239,8 @@ public final class SequenceParticipant implements TransactionParticipant {
                     earlier -> earlier.hasValue(CapturedValues::isSequenceTag),
                     "currval or lastval has read its sequence value");
         }
-        Long value = session.currentValuesByOid.get(sequence == null ? session.lastOid : sequence.oid());
+        Map<Integer, Long> valuesByOid = frozenValues != null ? frozenValues.valuesByOid : session.currentValuesByOid;
+        Long value = valuesByOid.get(sequence == null ? getLastOid() : sequence.oid());
         if (value == null) {
             String subject = sequence == null ? "lastval" : "currval of sequence \"" + sequence.name() + "\"";
             throw new SqlException(

@@ -337,7 +337,7 @@ public final class OriginContext implements ExecutionContext, DetachedContexts {
 
     @Override
     public int getLastSequenceOid() {
-        return session.getSequences().getLastOid();
+        return getSequences().getLastOid();
     }
 
     @Override

@@ -121,4 +121,19 @@ class CursorStateTest extends ServerFixture {
         client.bind("", "").add('H').execute("", 0).readUntil("2");
         assertThat(client.sync()).containsExactly("C:DECLARE CURSOR", "Z:I");
     }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"SELECT nextval('batches')", "SELECT nextval('tickets')", "DISCARD SEQUENCES"})
+    void holdCursorReturnsTheSequenceValuesAtDeclare(String laterStatement) throws IOException {
+        client.queryRows("CREATE SEQUENCE batches; CREATE SEQUENCE tickets START 7");
+        client.queryRows("SELECT nextval('batches')");
+        client.queryRows(
+                "DECLARE c CURSOR WITH HOLD FOR SELECT CASE WHEN id > 1400 THEN currval('batches') + lastval() ELSE 2 END FROM seats");
+        client.queryRows(laterStatement);
+
+        assertThat(client.query("FETCH ALL FROM c"))
+                .containsOnlyOnce("C:FETCH 1500")
+                .filteredOn(message -> message.startsWith("D:"))
+                .containsOnly("D:2");
+    }
 }
