@@ -88,12 +88,31 @@ public final class CodeAuthors {
         }
         Role role = new CodeAuthors(catalog, firesTriggers, true).findCommonRole(ownerOid, tables);
         // No author is an administrator then, so no built-in function can do much.
-        return role != null ? role : new CodeAuthors(catalog, firesTriggers, false).findCommonRole(ownerOid, tables);
+        role = role != null ? role : new CodeAuthors(catalog, firesTriggers, false).findCommonRole(ownerOid, tables);
+        return role != null || firesTriggers ? role : new CodeAuthors(catalog, false, true).findBoundsRole(table);
+    }
+
+    /** Returns the role for the partition keys of the ancestors of table, or null if there is none or table has code. Nothing else of theirs runs. */
+    private @Nullable Role findBoundsRole(Table table) {
+        if (hasCode(table, _ -> true, null)) {
+            return null;
+        }
+        Set<Integer> authorOids = new LinkedHashSet<>();
+        Partitions.listPathToRoot(catalog, table).stream()
+                .dropWhile(ancestor -> Stream.ofNullable(ancestor.partitionKey())
+                        .flatMap(key -> key.listExpressions().stream())
+                        .noneMatch(this::callsFunction))
+                .forEach(ancestor -> authorOids.add(ancestor.header().ownerOid()));
+        return selectCommonRole(table.header().ownerOid(), authorOids);
     }
 
     private @Nullable Role findCommonRole(int ownerOid, List<Table> tables) {
         Set<Integer> authorOids = new LinkedHashSet<>();
         tables.forEach(table -> addAuthors(table, authorOids));
+        return selectCommonRole(ownerOid, authorOids);
+    }
+
+    private @Nullable Role selectCommonRole(int ownerOid, Set<Integer> authorOids) {
         if (!authorOids.stream().allMatch(oid -> catalog.findObject(oid) instanceof Role)) {
             return null; // The author of a trigger has been dropped.
         }

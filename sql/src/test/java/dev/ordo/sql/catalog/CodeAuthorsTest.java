@@ -59,6 +59,38 @@ class CodeAuthorsTest {
                 .hasMessage("role=app");
     }
 
+    /** Attaches the leaf first, as pg_dump does if its name sorts first, and returns the statement that attaches its parent. */
+    private String prepareSubpartition(String rootKey, String regionKey) {
+        database.executeScript("""
+                CREATE ROLE new_owner;
+                SET role = app;
+                CREATE TABLE sales (region int, day int, CONSTRAINT is_valid CHECK (compute(day) > 0)) PARTITION BY LIST (%s);
+                CREATE TABLE sales_europe (LIKE sales INCLUDING CONSTRAINTS) PARTITION BY LIST (%s);
+                CREATE TABLE sales_de PARTITION OF sales_europe DEFAULT;
+                INSERT INTO sales_de VALUES (1, 1);
+                SET role = ordo;
+                ALTER TABLE sales OWNER TO new_owner""".formatted(rootKey, regionKey));
+        return "ALTER TABLE ONLY sales ATTACH PARTITION sales_europe FOR VALUES IN (1)";
+    }
+
+    @Test
+    void checkOfBoundsIgnoresTheConstraintsOfUnrelatedAncestors() {
+        database.execute(prepareSubpartition("region", "day"));
+        assertThat(getError("INSERT INTO sales VALUES (1, 0)").code()).isEqualTo("23514");
+    }
+
+    @Test
+    void checkOfBoundsRunsTheRootsKeyAsItsOwner() {
+        String attachment = prepareSubpartition("compute(region)", "day");
+        database.executeScript(REPORTING_FUNCTION + "; ALTER FUNCTION compute OWNER TO new_owner");
+        assertThat(getError(attachment)).hasMessage("role=new_owner");
+    }
+
+    @Test
+    void checkOfBoundsRefusesTheKeysOfUnrelatedOwners() {
+        assertThat(getError(prepareSubpartition("region", "compute(day)"))).hasMessageContaining("unrelated owners");
+    }
+
     @Test
     void inheritedIndexRunsAsParentsOwner() {
         createAdministratorsPartition("day");
