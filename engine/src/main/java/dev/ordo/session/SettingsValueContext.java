@@ -47,12 +47,6 @@ class SettingsValueContext implements ValueContext {
         return settings.getDateOrder() == DateOrder.DMY ? DateOrder.DMY : DateOrder.MDY;
     }
 
-    /** The answer depends on the cluster version. */
-    @Override
-    public boolean refusesNonAsciiChar() {
-        throw TransactionRequired.INSTANCE;
-    }
-
     @Override
     public int getMaxImpliedDigits() {
         return SessionValueContext.MAX_IMPLIED_DIGITS;

@@ -1,7 +1,6 @@
 package dev.ordo.release;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.ordo.testkit.TestClient;
 import dev.ordo.testkit.VirtualCluster;
@@ -9,21 +8,22 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Cluster version 6 refuses a {@code "char"} that is not ASCII, except where stored keys may depend on its former value. */
+/** Rows of cluster version 5 remain writable if a definition casts their text, which is not ASCII, to {@code "char"}. */
 class NonAsciiCharUpgradeTest {
     private final VirtualCluster cluster = new VirtualCluster(1, 5);
     private final TestClient client = cluster.connect(1);
 
     @Test
-    void refusalStartsAtTheFinalization() {
-        String insertion = "INSERT INTO flags VALUES ('é')";
-        client.run("CREATE TABLE flags (flag \"char\" DEFAULT 'é')");
-        client.run(insertion);
+    void checksAcceptTheExistingRows() {
+        client.run("CREATE FUNCTION is_valid(text) RETURNS boolean LANGUAGE sql AS $$ SELECT $1::\"char\" <> '#' $$");
+        client.run("CREATE TABLE stations (name text CHECK (is_valid(name)), platform_count int)");
+        client.run("INSERT INTO stations VALUES ('Évian', 1)");
         cluster.finalizeUpgrade();
 
-        assertThatThrownBy(() -> client.run(insertion)).hasMessageContaining("value too long");
-        client.run("INSERT INTO flags DEFAULT VALUES");
-        assertThat(client.run("SELECT count(*) FROM flags WHERE flag = ''")).containsExactly("2");
+        assertThat(client.run("UPDATE stations SET platform_count = 2 RETURNING name"))
+                .containsExactly("Évian");
+        client.run("ALTER TABLE stations ADD CHECK (name::\"char\" <> '#')");
+        client.run("ALTER TABLE stations ADD initial \"char\" GENERATED ALWAYS AS (name::\"char\") STORED");
     }
 
     @ParameterizedTest

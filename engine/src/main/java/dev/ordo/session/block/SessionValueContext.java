@@ -12,7 +12,6 @@ import dev.ordo.sql.type.SqlTimeZone;
 import dev.ordo.sql.type.SqlType;
 import dev.ordo.sql.type.TypeKind;
 import dev.ordo.sql.type.ValueContext;
-import dev.ordo.statemachine.version.ClusterVersion;
 import dev.ordo.storage.BlockingMode;
 import dev.ordo.transaction.Transaction;
 import dev.ordo.transaction.readset.NameLookups;
@@ -71,11 +70,6 @@ public final class SessionValueContext implements ValueContext {
     public void reserveResult(long byteCount) {
         ValueContext.super.reserveResult(byteCount);
         context.memory.reserveValue(2 * byteCount);
-    }
-
-    @Override
-    public boolean refusesNonAsciiChar() {
-        return context.engine.getClusterVersion() >= ClusterVersion.SECOND_CORRECTIONS;
     }
 
     @Override

@@ -6,16 +6,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.ordo.pgwire.testkit.ServerFixture;
 import dev.ordo.sql.ExpectedFailure;
 import java.io.IOException;
-import java.io.StringReader;
-import java.sql.Connection;
-import java.sql.PreparedStatement;
-import java.sql.Types;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.postgresql.PGConnection;
-import org.postgresql.copy.CopyManager;
 
 /** Results that depend on the state of the session. */
 class SessionValuesTest extends ServerFixture {
@@ -38,21 +32,6 @@ class SessionValuesTest extends ServerFixture {
         List<String> rows = client.queryRows("SELECT (0.1::float8 + 0.2)::text");
         ExpectedFailure.assertStillFails(
                 "0.30000000000000004", () -> assertThat(rows).containsExactly("0.3"));
-    }
-
-    @Test
-    void nonAsciiCharIsRefusedAsAParameterAndInCopy() throws Exception {
-        client.queryRows("CREATE TABLE flags (flag \"char\")");
-        try (Connection connection = server.connectJdbc("");
-                PreparedStatement insertion = connection.prepareStatement("INSERT INTO flags VALUES (?)")) {
-            insertion.setObject(1, "é", Types.OTHER);
-            CopyManager copies = connection.unwrap(PGConnection.class).getCopyAPI();
-
-            assertThatThrownBy(insertion::execute).hasMessageContaining("value too long");
-            assertThatThrownBy(() -> copies.copyIn("COPY flags FROM STDIN", new StringReader("é\n")))
-                    .hasMessageContaining("value too long");
-        }
-        assertThat(client.queryRows("SELECT count(*) FROM flags")).containsExactly("0");
     }
 
     @Test

@@ -12,7 +12,6 @@ import dev.ordo.sql.type.CastContext;
 import dev.ordo.sql.type.Casts;
 import dev.ordo.sql.type.Numerics;
 import dev.ordo.sql.type.SqlType;
-import dev.ordo.sql.type.TextFormat;
 import dev.ordo.sql.type.TypeKind;
 import dev.ordo.sql.type.Types;
 import dev.ordo.sql.type.ValueContext;
@@ -61,11 +60,6 @@ record Literals(Analyzer analyzer) {
             return oid;
         }
         if (!analyzer.context.dialect().usesDefaultStyles() && Casts.mayDependOnStyles(type, text)) {
-            return null;
-        }
-        if (TextFormat.mayHaveNonAsciiChar(type, text)
-                && !analyzer.catalog.hasVersion5Semantics()
-                && analyzer.context.dialect().equals(Dialect.STANDARD)) {
             return null;
         }
         ConstantContext context = createContext(text);

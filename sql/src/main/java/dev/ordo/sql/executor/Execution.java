@@ -149,9 +149,6 @@ public final class Execution extends ForwardingContext implements CatalogContext
     /** Whether an index's own expressions are being evaluated, and not the body of a routine that they call. */
     public boolean isMaintainingIndex;
 
-    /** Whether an IMMUTABLE routine is running, on whose results stored keys may depend. */
-    public boolean isInImmutableCode;
-
     private @Nullable SqlTimeZone overridingZone;
     private @Nullable Random seededRandom;
     private @Nullable ProcedureCalls procedureCalls;
@@ -704,11 +701,6 @@ public final class Execution extends ForwardingContext implements CatalogContext
     @Override
     public IntervalStyle getIntervalStyle() {
         return usesDefaultIntervalStyle() ? IntervalStyle.POSTGRES : context.getIntervalStyle();
-    }
-
-    @Override
-    public boolean refusesNonAsciiChar() {
-        return !isInImmutableCode && !catalog.hasVersion5Semantics();
     }
 
     @Override

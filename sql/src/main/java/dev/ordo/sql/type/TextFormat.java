@@ -1,7 +1,5 @@
 package dev.ordo.sql.type;
 
-import com.google.common.base.Ascii;
-import com.google.common.base.CharMatcher;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
 import java.math.BigDecimal;
@@ -55,7 +53,7 @@ public final class TextFormat {
 
     static Object parseUnmodified(SqlType type, String text, ValueContext context) {
         return switch (type.kind()) {
-            case TEXT -> type.length() > 0 ? parseFixedLength(type, text, context) : text;
+            case TEXT -> type.length() > 0 ? truncateFixedLength(type, text) : text;
             case PADDED_TEXT -> text;
             case INTEGER -> Numerics.parseInteger(type, text);
             case BOOLEAN -> parseBoolean(text);
@@ -91,23 +89,6 @@ public final class TextFormat {
                 ? SqlState.INVALID_DATETIME_FORMAT
                 : SqlState.INVALID_TEXT_REPRESENTATION;
         return new SqlException(state, "invalid input syntax for type " + type.displayName() + ": \"" + text + "\"");
-    }
-
-    private static String parseFixedLength(SqlType type, String text, ValueContext context) {
-        if (type.isSameAs(Types.CHAR)
-                && !text.isEmpty()
-                && text.charAt(0) > Ascii.MAX
-                && context.refusesNonAsciiChar()) {
-            throw new SqlException(SqlState.STRING_DATA_RIGHT_TRUNCATION, "value too long for type \"char\"")
-                    .withDetail("The type holds one byte, and the first character of the value is not ASCII.")
-                    .withHint("Use char(1) or text.");
-        }
-        return truncateFixedLength(type, text);
-    }
-
-    /** Returns whether the value of text as type can depend on {@link ValueContext#refusesNonAsciiChar}. */
-    public static boolean mayHaveNonAsciiChar(SqlType type, String text) {
-        return type.scalarType().isSameAs(Types.CHAR) && !CharMatcher.ascii().matchesAllOf(text);
     }
 
     /** Returns text as the input function of type stores it, which shortens a name or a "char". */

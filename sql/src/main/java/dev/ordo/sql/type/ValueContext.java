@@ -24,11 +24,6 @@ public interface ValueContext {
         return 1;
     }
 
-    /** Returns whether input of {@code "char"} raises 22001 for a character that is not ASCII. Otherwise it gives the byte 0. */
-    default boolean refusesNonAsciiChar() {
-        return false;
-    }
-
     /** Returns {@code now()} as a timestamptz value; see {@link DateTimes#fromInstant}. */
     long getTransactionTimestamp();
 

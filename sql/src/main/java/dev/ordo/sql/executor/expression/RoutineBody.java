@@ -21,13 +21,7 @@ public record RoutineBody(Routine routine, SqlType resultType)
     public @Nullable Object apply(FunctionContext context, @Nullable Object[] arguments) {
         Execution execution = (Execution) context;
         checkExecutePrivilege(execution);
-        boolean wasInImmutableCode = execution.isInImmutableCode;
-        execution.isInImmutableCode |= routine.volatility() == Routine.Volatility.IMMUTABLE;
-        try {
-            return execution.getRunner().callRoutine(routine, resultType, arguments, execution);
-        } finally {
-            execution.isInImmutableCode = wasInImmutableCode;
-        }
+        return execution.getRunner().callRoutine(routine, resultType, arguments, execution);
     }
 
     /** A stored definition is bound with its owner's privileges, but the role that evaluates it needs EXECUTE too. */

@@ -257,12 +257,11 @@ public final class SpecialFormExpression extends Scalar {
     public static Scalar createCast(Scalar operand, SqlType target, Cast cast, CastContext castContext) {
         SqlType source = operand.getType();
         boolean parsesInterval = Casts.parsesInterval(source, target);
-        boolean parsesChar = target.scalarType().isSameAs(Types.CHAR);
         Supplier<@Nullable TracedOperator> operator =
                 TracedOperator.memoize(() -> TracedOperator.findCast(source, target, castContext));
         return create("::" + target, target, List.of(operand), (operands, frame) -> {
-            // A partial replay would repeat the cast with the session's style, and without the check of a "char".
-            Object tracedValue = parsesChar || (parsesInterval && frame.execution.usesDefaultIntervalStyle())
+            // A partial replay would repeat the cast with the session's style.
+            Object tracedValue = parsesInterval && frame.execution.usesDefaultIntervalStyle()
                     ? operands[0].evaluate(frame)
                     : operands[0].evaluateTraced(frame);
             Object value = TracedValue.unwrap(tracedValue);

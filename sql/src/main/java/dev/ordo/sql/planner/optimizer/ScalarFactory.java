@@ -13,7 +13,6 @@ import dev.ordo.sql.type.Cast;
 import dev.ordo.sql.type.CastContext;
 import dev.ordo.sql.type.Casts;
 import dev.ordo.sql.type.SqlType;
-import dev.ordo.sql.type.TextFormat;
 import dev.ordo.sql.type.Types;
 import dev.ordo.sql.type.Values;
 import dev.ordo.sql.type.WorkBudget;
@@ -67,15 +66,7 @@ public final class ScalarFactory {
         }
         context.isImmutable &= Casts.isImmutable(source, target);
         context.parsesInterval |= Casts.parsesInterval(source, target);
-        return evaluateOnce(
-                SpecialFormExpression.createCast(value, target, adaptToDefinition(cast, target), castContext));
-    }
-
-    /** Stored keys and generated values depend on what a definition's cast to {@code "char"} has always returned. */
-    private Cast adaptToDefinition(Cast cast, SqlType target) {
-        return context.isInDefinition() && target.scalarType().isSameAs(Types.CHAR)
-                ? (value, _) -> cast.apply(value, ConstantContext.INSTANCE)
-                : cast;
+        return evaluateOnce(SpecialFormExpression.createCast(value, target, cast, castContext));
     }
 
     private Scalar castFields(Scalar record, SqlType target, CastContext castContext) {
@@ -96,7 +87,7 @@ public final class ScalarFactory {
             return new Scalar.Constant(target, null);
         }
         if (!Casts.isImmutable(constant.getType(), target)
-                || (!context.isInDefinition() && dependsOnContext(value, target))) {
+                || (!context.isInDefinition() && dependsOnStyles(value, target))) {
             return null;
         }
         ConstantContext constants = context.budget.createFoldingContext(0);
@@ -114,13 +105,10 @@ public final class ScalarFactory {
         }
     }
 
-    private boolean dependsOnContext(@Nullable Object value, SqlType target) {
+    private static boolean dependsOnStyles(@Nullable Object value, SqlType target) {
         return value instanceof List<?> elements
-                ? elements.stream().anyMatch(element -> dependsOnContext(element, target))
-                : value instanceof String text
-                        && (Casts.mayDependOnStyles(target, text)
-                                || (TextFormat.mayHaveNonAsciiChar(target, text)
-                                        && !context.catalog.hasVersion5Semantics()));
+                ? elements.stream().anyMatch(element -> dependsOnStyles(element, target))
+                : value instanceof String text && Casts.mayDependOnStyles(target, text);
     }
 
     /** Returns the value of call if it is known now, else call. An error is left to the evaluation. */
