@@ -10,7 +10,11 @@ Cause: for each written entry, the order decoded and compared every locked key t
 
 Fix: `ExclusionCandidates` decodes those keys once, and keeps the greatest upper bound up to each. A binary search finds the last candidate, and the search ends where no earlier range can reach the new one.
 
-Cost: while another session holds a key of the constraint, the apply thread still decodes each written entry once. With three sites on three busy cores, no sale failed in that case, and the longest took 2.0 to 2.2 s,
-against 0.5 s without the locks. A much larger load that has not spilled was not measured.
+A second cause remained after that, with sales of 2.0 to 2.9 s and some 40003: the check of each written key loaded the catalog again, and repeated what depends only on its table.
+`RowLockCertifier` now loads the catalog once for each commit, and examines each table once. It skips the keys of tables in which no other session holds a lock.
+Keys that are not sorted by a range, such as multiranges, still need up to 256 comparisons for each entry, so a commit gets 2,000,000 of them. That count depends only on the order.
 
-Test: `OwnRowLockTest.loadBesideLockedExclusionKeysDoesNotDecodeThemForEachRow`.
+Cost: while another session holds a key of the constraint, the apply thread still decodes each written entry once. With three sites on three cores, the longest sale beside a load of 145,000 rows took 0.67 s,
+against 0.57 s without the locks. A load that cannot spill, of up to 1,500,000 keys, was not measured. A commit that exceeds the comparisons gets 40001 while the locks last, although it may conflict with none.
+
+Test: `OwnRowLockTest.loadBesideLockedExclusionKeysDoesNotDecodeThemForEachRow`, `commitBesideLockedExclusionKeysLoadsTheCatalogOnce` and `commitComparesABoundedNumberOfLockedExclusionKeys`.

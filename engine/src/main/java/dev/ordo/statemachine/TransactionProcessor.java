@@ -103,6 +103,7 @@ final class TransactionProcessor {
         snapshotSeqno = commit.snapshotSeqno();
         certifier.beginTransaction(catalog.hasOnlyUnrelatedChanges(commit));
         changes.beginTransaction(commit.timestamp());
+        rowLocks.beginTransaction();
 
         SqlException refusal =
                 earlierRefusal != null ? earlierRefusal : RequestTable.findRefusal(writer, record, commit);

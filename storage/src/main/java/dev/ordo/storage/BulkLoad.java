@@ -27,6 +27,9 @@ public interface BulkLoad extends StoreReader, AutoCloseable {
     /** Opens a run. The runs of one layer have disjoint key ranges, and replace the keys of lower layers. */
     RunWriter openRun(int layer);
 
+    /** Returns whether a finished run puts or deletes key. It may block. */
+    boolean containsKey(byte[] key);
+
     /** Returns a directory for the caller's temporary files, which is deleted with the load. */
     Path getWorkDirectory();
 

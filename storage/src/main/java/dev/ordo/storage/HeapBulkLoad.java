@@ -49,6 +49,11 @@ final class HeapBulkLoad implements BulkLoad {
     }
 
     @Override
+    public boolean containsKey(byte[] key) {
+        return rows.containsKey(key);
+    }
+
+    @Override
     public @Nullable VersionedValue get(byte[] key, BlockingMode mode) {
         Row row = rows.get(key);
         return row == null || row.value == null ? null : new VersionedValue(row.value, row.seqno);

@@ -264,7 +264,7 @@ public final class BuildTable {
                         range.start(),
                         range.end(),
                         build.header.insertedStorageIds().contains(TableWatches.getStorageId(range.start())),
-                        key -> materialization.findWrite(key, writer));
+                        materialization::findWrite);
                 if (conflict != null) {
                     return conflict;
                 }

@@ -27,7 +27,7 @@ interface Materialization extends AutoCloseable {
     long getOutputHash();
 
     /** Returns the write of the output that replaces the committed row at key, or null. */
-    default @Nullable Write findWrite(byte[] key, StoreReader state) {
+    default @Nullable Write findWrite(byte[] key) {
         return null;
     }
 

@@ -19,11 +19,8 @@ import dev.ordo.storage.VersionedValue;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
-import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeSet;
-import java.util.concurrent.ConcurrentSkipListMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -43,8 +40,6 @@ final class UploadedWrites implements Materialization {
 
     private final KeyBacklog backlog;
     private final List<Integer> chunkIndexes;
-    private final NavigableMap<byte[], Integer> writeChunksByFirstKey =
-            new ConcurrentSkipListMap<>(Arrays::compareUnsigned);
     private final Set<byte[]> changedKeys = new TreeSet<>(Arrays::compareUnsigned);
 
     /** The seqno of the last state, or 0. */
@@ -103,9 +98,6 @@ final class UploadedWrites implements Materialization {
                             "the transaction has read rows that differ between its origin and this site");
                 }
                 step.writes().forEach(write -> writeRuns.append(write.key(), write.value(), BulkLoad.ENTRY_SEQNO));
-                if (!step.writes().isEmpty()) {
-                    writeChunksByFirstKey.put(step.writes().getFirst().key(), index);
-                }
             }
             writeRuns.finish();
             readRuns.finish();
@@ -154,14 +146,12 @@ final class UploadedWrites implements Materialization {
     }
 
     @Override
-    public @Nullable Write findWrite(byte[] key, StoreReader state) {
-        Map.Entry<byte[], Integer> chunk = writeChunksByFirstKey.floorEntry(key);
-        return chunk == null
-                ? null
-                : readStep(chunk.getValue(), state).writes().stream()
-                        .filter(write -> Arrays.equals(write.key(), key))
-                        .findFirst()
-                        .orElse(null);
+    public @Nullable Write findWrite(byte[] key) {
+        if (!output.containsKey(key)) {
+            return null;
+        }
+        VersionedValue row = output.get(key, BlockingMode.BLOCKING);
+        return new Write(key, row == null ? null : row.value(), null);
     }
 
     @Override

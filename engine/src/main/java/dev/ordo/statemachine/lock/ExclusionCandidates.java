@@ -49,12 +49,13 @@ final class ExclusionCandidates {
         return index >= 0 ? index : -index - 1;
     }
 
-    /** Returns the keys that may conflict with the entry of search, in ascending order. */
-    List<byte[]> listConflictingKeys(ExclusionConstraint.Search search) {
+    /** Returns the keys that may conflict with the entry of search, in ascending order. comparisonListener runs for each compared key. */
+    List<byte[]> listConflictingKeys(ExclusionConstraint.Search search, Runnable comparisonListener) {
         List<byte[]> conflictingKeys = new ArrayList<>();
         for (int index = countCandidates(search) - 1;
                 index >= 0 && search.getLowerBound().precedes(entries.get(index).maxUpper);
                 index--) {
+            comparisonListener.run();
             if (mayConflict(search, entries.get(index)) && !search.isOwnKey(keys.get(index))) {
                 conflictingKeys.add(keys.get(index));
             }

@@ -1,5 +1,6 @@
 package dev.ordo.statemachine.lock;
 
+import com.google.common.collect.Lists;
 import dev.ordo.sql.codec.KeyCodec;
 import dev.ordo.sql.executor.table.ExclusionConstraint;
 import dev.ordo.sql.lock.RowLock;
@@ -69,8 +70,8 @@ public final class ExclusionLocks {
         }
     }
 
-    /** Returns the requested locks that conflict with the entry of search, or the lock on its whole index. */
-    List<RowLock> listConflictingLocks(ExclusionConstraint.Search search) {
+    /** Returns the requested locks that conflict with the entry of search, or the lock on its whole index. comparisonListener runs for each compared key. */
+    List<RowLock> listConflictingLocks(ExclusionConstraint.Search search, Runnable comparisonListener) {
         ExclusionCandidates candidates = candidatesByStart.get(ByteBuffer.wrap(search.start));
         if (candidates == null || !candidates.constraint.equals(search.getConstraint())) {
             List<byte[]> keys = listKeys(search.start, KeyCodec.getPrefixEnd(search.start));
@@ -80,21 +81,22 @@ public final class ExclusionLocks {
             candidates = new ExclusionCandidates(search, keys);
             candidatesByStart.put(ByteBuffer.wrap(search.start), candidates);
         }
-        return listConflictingLocks(search, candidates);
+        return listConflictingLocks(search, candidates, comparisonListener);
     }
 
     private static List<RowLock> listConflictingLocks(
-            ExclusionConstraint.Search search, ExclusionCandidates candidates) {
+            ExclusionConstraint.Search search, ExclusionCandidates candidates, Runnable comparisonListener) {
         return candidates.countCandidates(search) > MAX_CANDIDATE_COUNT
                 ? List.of(new RowLock(LockKeys.getTableKey(search.start), RowLockMode.UPDATE))
-                : candidates.listConflictingKeys(search).stream()
-                        .map(key -> new RowLock(key, CONFLICT_MODE))
-                        .toList();
+                : Lists.transform(
+                        candidates.listConflictingKeys(search, comparisonListener),
+                        key -> new RowLock(key, CONFLICT_MODE));
     }
 
     /** As {@link #listConflictingLocks}, but thread-safe. */
     List<RowLock> listConflictingLocksUncached(ExclusionConstraint.Search search) {
-        return listConflictingLocks(search, new ExclusionCandidates(search, listKeys(search.start, search.end)));
+        return listConflictingLocks(
+                search, new ExclusionCandidates(search, listKeys(search.start, search.end)), () -> {});
     }
 
     private List<byte[]> listKeys(byte[] start, byte[] end) {

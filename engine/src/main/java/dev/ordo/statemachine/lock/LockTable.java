@@ -167,10 +167,10 @@ public final class LockTable {
         return queue != null && queue.hasHolder(holder -> holder.request.sessionId == sessionId && holder.mode == mode);
     }
 
-    /** Returns the locks, held or awaited by any session, that exclude the new entry of search. */
-    List<RowLock> listConflictingLocks(ExclusionConstraint.Search search) {
+    /** Returns the locks, held or awaited by any session, that exclude the new entry of search. comparisonListener runs for each compared key. */
+    List<RowLock> listConflictingLocks(ExclusionConstraint.Search search, Runnable comparisonListener) {
         queues.exclusionLocks.addIndex(search.start, queues.getRequests());
-        return queues.exclusionLocks.listConflictingLocks(search);
+        return queues.exclusionLocks.listConflictingLocks(search, comparisonListener);
     }
 
     /** As {@link #listConflictingLocks}, but thread-safe. After this site's start, it has none until the order has used the same index. */
@@ -302,7 +302,7 @@ public final class LockTable {
                             .filter(own -> own.mode() == ExclusionLocks.OWNER_MODE)
                             .forEach(own -> addedKeys.add(ByteBuffer.wrap(own.key())));
                 }
-                listConflictingLocks(search).stream()
+                listConflictingLocks(search, () -> {}).stream()
                         .filter(conflicting -> addedKeys.add(ByteBuffer.wrap(conflicting.key())))
                         .forEach(locks::add);
             }

@@ -1,5 +1,6 @@
 package dev.ordo.statemachine.lock;
 
+import com.google.common.collect.ImmutableSortedSet;
 import dev.ordo.sql.catalog.Catalog;
 import dev.ordo.sql.codec.KeyCodec;
 import dev.ordo.sql.error.SqlException;
@@ -21,7 +22,6 @@ import dev.ordo.storage.VersionedValue;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
-import java.util.TreeSet;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -33,15 +33,64 @@ public final class RowLockCertifier {
 
     private static final String YIELD_REASON = "it would abort a short batch of SKIP LOCKED";
 
+    /** Bounds the work for one commit. Beyond this many comparisons with locked exclusion keys, its entries count as conflicts. */
+    private static final int MAX_COMPARISON_COUNT = 2_000_000;
+
+    /**
+     * What other sessions hold in one table or index.
+     *
+     * @param isUsedByOther whether one holds it or any of its keys, other than weakly
+     */
+    private record TableUsage(
+            int storageId, boolean hasLockedAncestor, boolean isInsertionExcluded, boolean isUsedByOther) {}
+
     private final StoreReader state;
     private final LockTable locks;
     private final Supplier<Catalog> catalog;
+
+    // These belong to the current commit. Neither the locks nor the catalog change while it is checked.
+    private @Nullable Catalog currentCatalog;
+    private @Nullable RowChanges currentChanges;
+    private @Nullable ImmutableSortedSet<byte[]> lockedKeys;
+    private @Nullable TableUsage lastTableUsage;
+    private long comparisonCount;
 
     /** catalog supplies that of state. */
     public RowLockCertifier(StoreReader state, LockTable locks, Supplier<Catalog> catalog) {
         this.state = state;
         this.locks = locks;
         this.catalog = catalog;
+    }
+
+    /** Call it before the checks of each commit. */
+    public void beginTransaction() {
+        currentCatalog = null;
+        currentChanges = null;
+        lockedKeys = null;
+        lastTableUsage = null;
+        comparisonCount = 0;
+    }
+
+    private Catalog getCatalog() {
+        if (currentCatalog == null) {
+            currentCatalog = catalog.get();
+        }
+        return currentCatalog;
+    }
+
+    private RowChanges getChanges() {
+        if (currentChanges == null) {
+            currentChanges = RowChanges.of(getCatalog());
+        }
+        return currentChanges;
+    }
+
+    /** Returns the held keys in [start, end), in ascending order. */
+    private Set<byte[]> getLockedKeys(byte[] start, byte[] end) {
+        if (lockedKeys == null) {
+            lockedKeys = ImmutableSortedSet.copyOf(Arrays::compareUnsigned, locks.listLockedKeys());
+        }
+        return Keys.isBelow(start, end) ? lockedKeys.subSet(start, end) : Set.of();
     }
 
     static Outcome.Conflict createConflict(byte[] key) {
@@ -108,7 +157,7 @@ public final class RowLockCertifier {
             }
         }
 
-        byte[] matchKey = commit.chunkCount() > 0 && catalog.get().hasVersion5Semantics()
+        byte[] matchKey = commit.chunkCount() > 0 && getCatalog().hasVersion5Semantics()
                 ? null
                 : locks.findNewMatch(commit, writes);
         return matchKey == null ? null : new Outcome.Conflict(matchKey, YIELD_REASON);
@@ -131,11 +180,7 @@ public final class RowLockCertifier {
                         : isWriteExcluded(new RowLock(end, RowLockMode.UPDATE), sessionId))) {
             return createConflict(start); // No row has the key end, so the whole table is locked.
         }
-        Set<byte[]> keys = new TreeSet<>(Arrays::compareUnsigned);
-        locks.listLockedKeys().stream()
-                .filter(key -> !Keys.isBelow(key, start) && Keys.isBelow(key, end))
-                .forEach(keys::add);
-        for (byte[] key : keys) {
+        for (byte[] key : getLockedKeys(start, end)) {
             Write write = writeFinder.apply(key);
             if (write != null && isForbidden(write, sessionId)) {
                 return createConflict(key);
@@ -150,16 +195,12 @@ public final class RowLockCertifier {
         if (!isIndexUsedByOther(start, sessionId)) {
             return null;
         }
-        RowChanges changes = RowChanges.of(catalog.get());
+        RowChanges changes = getChanges();
         if (!changes.isDeferrableKey(start) && !changes.isExclusionKey(start)) {
             return null;
         }
         byte[] indexKey = LockKeys.getTableKey(start);
-        Set<byte[]> keys = new TreeSet<>(Arrays::compareUnsigned);
-        locks.listLockedKeys().stream()
-                .filter(key -> Arrays.equals(LockKeys.getTableKey(key), indexKey))
-                .forEach(keys::add);
-        for (byte[] key : keys) {
+        for (byte[] key : getLockedKeys(indexKey, KeyCodec.getPrefixEnd(indexKey))) {
             if (isDirectlyLockedByOther(key, sessionId) && hasExcludedEntry(entries, key, changes)) {
                 return createConflict(key);
             }
@@ -199,44 +240,62 @@ public final class RowLockCertifier {
 
     /** A partition that was added after LOCK TABLE has no lock of its own. */
     private boolean hasLockedAncestor(byte[] key, long sessionId) {
-        if (!locks.hasTableLocks()) {
-            return false;
-        }
-        Catalog current = catalog.get();
-        return !current.hasVersion5Semantics()
-                && RowChanges.of(current).listAncestorKeys(key).stream()
+        return locks.hasTableLocks()
+                && !getCatalog().hasVersion5Semantics()
+                && getChanges().listAncestorKeys(key).stream()
                         .anyMatch(ancestorKey -> locks.isLockedByOther(createInsertionLock(ancestorKey), sessionId));
     }
 
-    /** Returns whether write adds an entry of a deferrable key or an exclusion constraint that conflicts with a locked one. */
+    private TableUsage getTableUsage(Write write, long sessionId) {
+        int storageId = write.getStorageId();
+        if (lastTableUsage == null || lastTableUsage.storageId != storageId) {
+            lastTableUsage = new TableUsage(
+                    storageId,
+                    hasLockedAncestor(write.key(), sessionId),
+                    storageId >= 0 && locks.isLockedByOther(createInsertionLock(write.key()), sessionId),
+                    storageId >= 0 && isIndexUsedByOther(write.key(), sessionId));
+        }
+        return lastTableUsage;
+    }
+
+    /** Returns whether write adds an entry of a deferrable key or an exclusion constraint that conflicts with a locked one. Another session uses its index. */
     private boolean addsLockedEntry(Write write, long sessionId) {
         byte[] value = write.value();
         byte[] valuePrefix = value == null ? null : RowChanges.findValuePrefix(write.key(), value);
-        if (valuePrefix == null || !isIndexUsedByOther(write.key(), sessionId)) {
+        if (valuePrefix == null) {
             return false;
         }
-        RowChanges changes = RowChanges.of(catalog.get());
-        if (changes.isDeferrableKey(write.key())) {
+        if (getChanges().isDeferrableKey(write.key())) {
             return locks.isKeyLockedByOther(valuePrefix, sessionId);
         }
-        ExclusionConstraint.Search search = changes.findExclusionSearch(write.key());
+        ExclusionConstraint.Search search = getChanges().findExclusionSearch(write.key());
         // Beside the holder of an entry, others hold a conflicting key only to exclude a waiter.
-        return search != null
-                && !locks.isKeyHeldBy(write.key(), sessionId)
-                && (locks.isLockedByOther(new RowLock(write.key(), RowLockMode.UPDATE), sessionId)
-                        || locks.listConflictingLocks(search).stream()
-                                .anyMatch(lock -> locks.isLockedByOther(lock, sessionId)));
+        if (search == null || locks.isKeyHeldBy(write.key(), sessionId)) {
+            return false;
+        }
+        if (locks.isLockedByOther(new RowLock(write.key(), RowLockMode.UPDATE), sessionId)) {
+            return true;
+        }
+        for (RowLock lock : locks.listConflictingLocks(search, () -> comparisonCount++)) {
+            if (locks.isLockedByOther(lock, sessionId)) {
+                return true;
+            }
+        }
+        return comparisonCount > MAX_COMPARISON_COUNT;
     }
 
     private boolean isForbidden(Write write, long sessionId) {
-        if (hasLockedAncestor(write.key(), sessionId) || addsLockedEntry(write, sessionId)) {
+        TableUsage usage = getTableUsage(write, sessionId);
+        if (usage.hasLockedAncestor || (usage.isUsedByOther && addsLockedEntry(write, sessionId))) {
             return true;
         }
+        if (usage.storageId >= 0 && !usage.isUsedByOther && !usage.isInsertionExcluded) {
+            return false;
+        }
         if (write.value() != null
-                && write.getStorageId() >= 0
-                && (locks.isKeyLockedByOther(write.key(), sessionId)
-                        || locks.isLockedByOther(createInsertionLock(write.key()), sessionId))
-                && !catalog.get().hasVersion5Semantics()
+                && usage.storageId >= 0
+                && (usage.isInsertionExcluded || locks.isKeyLockedByOther(write.key(), sessionId))
+                && !getCatalog().hasVersion5Semantics()
                 && state.get(write.key(), BlockingMode.BLOCKING) == null) {
             return true;
         }
@@ -244,13 +303,13 @@ public final class RowLockCertifier {
         if (!locks.isLockedByOther(new RowLock(key, RowLockMode.UPDATE), sessionId)) {
             return false;
         }
-        RowLock required = findRequiredLock(write, state, BlockingMode.BLOCKING, RowChanges.of(catalog.get()));
+        RowLock required = findRequiredLock(write, state, BlockingMode.BLOCKING, getChanges());
         return required != null && isWriteExcluded(required, sessionId);
     }
 
     private boolean isWriteExcluded(RowLock required, long sessionId) {
         return locks.isLockedByOther(required, sessionId)
-                && (catalog.get().hasVersion5Semantics() || locks.isGrantedToOther(required, sessionId));
+                && (getCatalog().hasVersion5Semantics() || locks.isGrantedToOther(required, sessionId));
     }
 
     /** Returns the lock that write needs in state, or null if it changes no stored row of a table. */

@@ -3,6 +3,7 @@ package dev.ordo.transaction.build;
 import static dev.ordo.testkit.TestClient.catchError;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.sun.management.ThreadMXBean;
 import dev.ordo.sql.SpillSpace;
 import dev.ordo.sql.codec.ByteWriter;
 import dev.ordo.statemachine.keyspace.SystemKeys;
@@ -16,6 +17,7 @@ import dev.ordo.testkit.VirtualCluster;
 import dev.ordo.testkit.VirtualSession;
 import dev.ordo.transaction.client.RowLockPolicy;
 import dev.ordo.transaction.statement.TransactionSavepoint;
+import java.lang.management.ManagementFactory;
 import java.util.Arrays;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterEach;
@@ -185,6 +187,48 @@ class SpilledTransactionTest {
         other.commit();
 
         assertThat(other.run("SELECT id FROM events WHERE speed = 11")).containsExactly("7");
+    }
+
+    /** Allocation counts the work independently of the machine's load. The virtual cluster applies on the calling thread. */
+    @Test
+    void insertionBesideRowLocksDecodesNoChunkForEachLock() {
+        String insert = "INSERT INTO events SELECT 3 * n + $1, 1, 0 FROM generate_series(1, 6000) n";
+        client.run(insert, 0);
+        client.execute(insert, 1);
+        long unlockedByteCount = measureCommitBytes();
+        other.execute("SELECT FROM events WHERE id % 3 = 0 FOR UPDATE");
+        client.execute(insert, 2);
+
+        assertThat(measureCommitBytes()).isLessThan(2 * unlockedByteCount);
+    }
+
+    private long measureCommitBytes() {
+        ThreadMXBean threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+        cluster.settle();
+        long startByteCount = threads.getCurrentThreadAllocatedBytes();
+        uploadTransaction(cluster.connect(3));
+        client.commit();
+        cluster.settle();
+        return threads.getCurrentThreadAllocatedBytes() - startByteCount;
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            true  | UPDATE events SET speed = 1
+            true  | DELETE FROM events WHERE id <> 7
+            false | DELETE FROM events
+            """)
+    void keyShareLockExcludesOnlyTheSpilledDeletionOfItsRow(boolean isCommitted, String statement) {
+        client.run(INSERT, 1);
+        client.execute(statement);
+        uploadTransaction(cluster.connect(3));
+        other.execute("SELECT FROM events WHERE id = 7 FOR KEY SHARE");
+
+        if (isCommitted) {
+            assertThat(client.commit()).isPositive();
+        } else {
+            assertThat(catchError(client::commit)).hasMessageContaining("row lock");
+        }
     }
 
     @Test

@@ -6,11 +6,18 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 
 import com.sun.management.ThreadMXBean;
+import dev.ordo.engine.Engine;
+import dev.ordo.statemachine.lock.RowLockCertifier;
+import dev.ordo.statemachine.message.DecodedEntry;
 import dev.ordo.statemachine.message.Message;
+import dev.ordo.storage.MemoryStore;
+import dev.ordo.storage.Snapshot;
 import dev.ordo.testkit.TestClient;
+import dev.ordo.testkit.VirtualCluster;
 import dev.ordo.transaction.client.RowLockPolicy;
 import java.lang.management.ManagementFactory;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -380,6 +387,54 @@ class OwnRowLockTest extends ClusterLockFixture {
 
         assertThat(measureAllocatedBytes(insert.formatted(3001, 4000))).isLessThan(2 * unlockedByteCount);
         assertThat(holder.commit()).isPositive();
+    }
+
+    @Test
+    void commitBesideLockedExclusionKeysLoadsTheCatalogOnce() {
+        createClaims(NO_OVERLAP);
+        TestClient holder = connect(1, RowLockPolicy.FAIL);
+        holder.execute(INSERT_CLAIM.formatted(1, "7, '[1,2)'"));
+        holder.execute(LOCK_CLAIM, 1);
+        cluster.connect(2).run("INSERT INTO claims SELECT n, 7, int4range(n, n + 1) FROM generate_series(10, 14) n");
+        cluster.settle();
+        Message.Commit commit = (Message.Commit) cluster.listEntries().stream()
+                .flatMap(entry -> new DecodedEntry(entry).getMessages().stream())
+                .filter(Message.Commit.class::isInstance)
+                .toList()
+                .getLast();
+        VirtualCluster.VirtualSite site = cluster.getSite(3);
+        MemoryStore store = site.store.copyAt(site.store.getPublishedSeqno());
+        AtomicInteger loadCount = new AtomicInteger();
+
+        try (Snapshot state = store.acquireSnapshot()) {
+            RowLockCertifier certifier = new RowLockCertifier(
+                    state, Engine.createOfflineStateMachine(store, List.of()).getLocks(), () -> {
+                        loadCount.incrementAndGet();
+                        return site.engine.getCatalog();
+                    });
+            assertThat(certifier.findWriteConflict(commit, commit.steps())).isNull();
+        }
+
+        assertThat(loadCount).hasValue(1);
+    }
+
+    /** These entries are not sorted by a range, so each is compared with all 250 locked keys of its seat. */
+    @Test
+    void commitComparesABoundedNumberOfLockedExclusionKeys() {
+        runSchemaChange("CREATE TABLE claims (id int PRIMARY KEY, seat int, legs int4multirange, "
+                + "EXCLUDE USING gist (seat WITH =, legs WITH &&))");
+        String insert =
+                "INSERT INTO claims SELECT n, n %% 40, int4multirange(int4range(n, n + 1)) FROM generate_series(%d, %d) n";
+        TestClient holder = connect(1, RowLockPolicy.FAIL);
+        holder.execute(insert.formatted(1, 10_000));
+        for (int remainder = 0; remainder < 10; remainder++) {
+            holder.execute("SELECT FROM claims WHERE id % 10 = $1 FOR UPDATE", remainder);
+        }
+
+        assertThatCode(() -> cluster.connect(2).run(insert.formatted(30_001, 30_100)))
+                .doesNotThrowAnyException();
+        assertThat(catchError(() -> cluster.connect(2).run(insert.formatted(40_001, 48_100))))
+                .hasMessageContaining("row lock");
     }
 
     private long measureAllocatedBytes(String update) {

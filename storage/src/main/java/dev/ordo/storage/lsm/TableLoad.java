@@ -86,7 +86,7 @@ public final class TableLoad implements BulkLoad, VersionSource {
         return filesByLayer.values().stream().flatMap(List::stream).toList();
     }
 
-    /** Returns whether the load puts or deletes {@code key}. */
+    @Override
     public boolean containsKey(byte[] key) {
         return version.findEntry(SortedRun.Lookup.create(key, ALL_ENTRIES, BlockingMode.BLOCKING)) != null;
     }
