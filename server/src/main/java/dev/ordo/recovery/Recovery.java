@@ -16,6 +16,7 @@ import dev.ordo.recovery.backup.BackupSchedule;
 import dev.ordo.recovery.backup.LastBackupFile;
 import dev.ordo.recovery.backup.OnlineBackup;
 import dev.ordo.recovery.files.Lineage;
+import dev.ordo.recovery.files.PendingMarker;
 import dev.ordo.recovery.files.SkippedEntries;
 import dev.ordo.recovery.files.StoreDirectories;
 import dev.ordo.recovery.files.StoredOrderState;
@@ -82,7 +83,12 @@ public final class Recovery implements AutoCloseable {
     private final Optional<BackupSchedule> backupSchedule;
     private volatile @Nullable Engine engine;
 
-    public Recovery(SiteConfiguration configuration, RocksStore store, BulkTransport transport, RecoveryHost host)
+    public Recovery(
+            SiteConfiguration configuration,
+            RocksStore store,
+            BulkTransport transport,
+            RecoveryHost host,
+            PendingMarker pendingMarker)
             throws IOException {
         this.configuration = configuration;
         this.store = store;
@@ -101,6 +107,7 @@ public final class Recovery implements AutoCloseable {
                 configuration.getSiteId(),
                 host,
                 directories,
+                pendingMarker,
                 transport,
                 transferSettings,
                 this::submitCommand,

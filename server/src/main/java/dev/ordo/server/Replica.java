@@ -16,6 +16,7 @@ import dev.ordo.pgwire.PgServer;
 import dev.ordo.recovery.PasswordReset;
 import dev.ordo.recovery.api.AdminFunction;
 import dev.ordo.recovery.evidence.MembershipRecorder;
+import dev.ordo.recovery.files.PendingMarker;
 import dev.ordo.recovery.files.StoredOrderState;
 import dev.ordo.recovery.startup.StoreWithLog;
 import dev.ordo.recovery.transfer.ReplicaTransfer;
@@ -84,6 +85,7 @@ final class Replica implements Node, Follower.Listener {
     Replica(
             SiteConfiguration configuration,
             DataDirectory directory,
+            PendingMarker pendingMarker,
             SiteMetrics metrics,
             SiteThreads threads,
             Consumer<String> restartRequester,
@@ -128,6 +130,7 @@ final class Replica implements Node, Follower.Listener {
                 upstreams,
                 upstreams::getDonorIds,
                 () -> StoredOrderState.findPublishedState(store),
+                pendingMarker,
                 restartRequester);
         closer.register(transfer::close);
 

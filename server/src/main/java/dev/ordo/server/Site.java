@@ -18,6 +18,7 @@ import dev.ordo.engine.EngineStatistics;
 import dev.ordo.pgwire.PgServer;
 import dev.ordo.pgwire.PgServerConfig;
 import dev.ordo.recovery.Recovery;
+import dev.ordo.recovery.files.PendingMarker;
 import dev.ordo.recovery.files.StoreDirectories;
 import dev.ordo.recovery.files.StoredOrderState;
 import dev.ordo.recovery.startup.QuarantinedLog;
@@ -94,6 +95,7 @@ final class Site implements Node, SiteMonitor.Source {
     Site(
             SiteConfiguration configuration,
             DataDirectory directory,
+            PendingMarker pendingMarker,
             LibraryPreloader preloader,
             SiteMetrics metrics,
             SiteThreads threads,
@@ -151,7 +153,7 @@ final class Site implements Node, SiteMonitor.Source {
                 diskSpace,
                 this::handleDivergence,
                 restartRequester);
-        recovery = new Recovery(configuration, store, network.getTransport(), cluster);
+        recovery = new Recovery(configuration, store, network.getTransport(), cluster, pendingMarker);
         recovery.recoverViews(disk.log);
         SystemScheduler scheduler = new SystemScheduler("engine-timer", threads);
         engine = new Engine(

@@ -10,6 +10,7 @@ import dev.ordo.coordinator.contention.HotRow;
 import dev.ordo.log.StateFile;
 import dev.ordo.recovery.evidence.StoredVote;
 import dev.ordo.recovery.evidence.VoterCountFile;
+import dev.ordo.recovery.files.PendingMarker;
 import dev.ordo.recovery.files.StoreDirectories;
 import dev.ordo.recovery.startup.StoreWithLog;
 import dev.ordo.recovery.startup.UnreadableStore;
@@ -58,6 +59,7 @@ public final class SiteServer implements AutoCloseable {
     private final SiteThreads threads = new SiteThreads(this::handleFailure);
     private final Closer serverCloser = Closer.create();
     private final AtomicBoolean isRestartRequested = new AtomicBoolean();
+    private final PendingMarker pendingMarker = new PendingMarker();
     private Closer siteCloser = Closer.create();
 
     @VisibleForTesting
@@ -161,6 +163,7 @@ public final class SiteServer implements AutoCloseable {
 
     /** Starts the site. It repeats the start after a damaged store's quarantine, and once after a read error. */
     private synchronized void startSite() throws IOException {
+        pendingMarker.flushMarker();
         for (int attempt = 1; site == null; attempt++) {
             startCount.incrementAndGet();
             isRestartRequested.set(false);
@@ -189,9 +192,11 @@ public final class SiteServer implements AutoCloseable {
     private Node createNode() throws IOException {
         if (configuration.getLocalSite().isReplica()) {
             preloader.awaitOtherLibraries();
-            return new Replica(configuration, directory, metrics, threads, this::requestRestart, siteCloser);
+            return new Replica(
+                    configuration, directory, pendingMarker, metrics, threads, this::requestRestart, siteCloser);
         }
-        return new Site(configuration, directory, preloader, metrics, threads, this::requestRestart, siteCloser);
+        return new Site(
+                configuration, directory, pendingMarker, preloader, metrics, threads, this::requestRestart, siteCloser);
     }
 
     private void requestRestart(String reason) {
@@ -437,6 +442,12 @@ public final class SiteServer implements AutoCloseable {
         try (serverCloser;
                 adminCloser) {
             stopSite();
+            try {
+                pendingMarker.flushMarker();
+            } catch (IOException exception) {
+                LOGGER.error(
+                        "Cannot mark the store as wrong, so the next start serves its rows: {}", exception.toString());
+            }
         }
     }
 }

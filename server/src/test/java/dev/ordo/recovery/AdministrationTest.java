@@ -32,6 +32,7 @@ import dev.ordo.statemachine.message.DecodedEntry;
 import dev.ordo.statemachine.message.Message;
 import dev.ordo.storage.BlockingMode;
 import dev.ordo.storage.Cursor;
+import dev.ordo.storage.StorageException;
 import dev.ordo.storage.persistent.BulkLoader;
 import dev.ordo.storage.persistent.StoreFiles;
 import dev.ordo.transport.Transport;
@@ -51,6 +52,7 @@ import java.sql.DriverManager;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -221,6 +223,51 @@ class AdministrationTest {
         await().atMost(TestSites.TIMEOUT)
                 .ignoreExceptions()
                 .until(() -> execute(replica, "SELECT passenger FROM bookings"), "current"::equals);
+    }
+
+    @Test
+    void outvotedReplicaRestartsOnlyOnceItHasMarkedItsStore() throws Exception {
+        int replicaId = 64;
+        startSites(1);
+        sites.addSite(replicaId);
+        sites.startAll();
+        loseUpdateAt(replicaId);
+        // Unlike a directory, a dangling link does not count as the marker.
+        Path obstacle =
+                Files.createSymbolicLink(getDirectories(replicaId).getDeletionMarker(), Path.of("missing/marker"));
+        assertThat(verifySitesAt(1)).containsExactly(Verdict.MATCH, Verdict.DIFFERS);
+
+        assertRestartWaitsForMarker(replicaId, obstacle);
+    }
+
+    @Test
+    void outvotedSiteRestartsOnlyOnceItHasRecordedItsQuarantine() throws Exception {
+        startSites(3);
+        loseUpdateAt(3);
+        Path obstacle = Files.createDirectory(getDirectories(3).dataDirectory().resolve("quarantine.new"));
+        assertThat(verifySitesAt(1)).containsExactly(Verdict.MATCH, Verdict.MATCH, Verdict.DIFFERS);
+
+        assertRestartWaitsForMarker(3, obstacle);
+    }
+
+    /** Fails the store of the outvoted siteId, and removes obstacle once the site has stopped. */
+    private void assertRestartWaitsForMarker(int siteId, Path obstacle) throws Exception {
+        SiteConfiguration site = sites.getConfiguration(siteId);
+        await().atMost(TestSites.TIMEOUT)
+                .untilAsserted(() -> assertThatThrownBy(
+                                () -> execute(site, "SET ordo.read_mode = stale", "SELECT passenger FROM bookings"))
+                        .isInstanceOf(SQLException.class));
+        SiteServer server = sites.getServer(siteId);
+        server.handleFailure(new StorageException("injected failure"));
+
+        await().atMost(TestSites.TIMEOUT)
+                .during(Duration.ofSeconds(1))
+                .until(() -> server.getStatus().state() == SiteState.STARTING);
+        Files.delete(obstacle);
+        assertThat(await().atMost(TestSites.TIMEOUT)
+                        .ignoreExceptions()
+                        .until(() -> execute(site, "SELECT passenger FROM bookings"), _ -> true))
+                .isEqualTo("current");
     }
 
     @Test

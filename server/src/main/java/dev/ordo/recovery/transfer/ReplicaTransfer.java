@@ -3,6 +3,7 @@ package dev.ordo.recovery.transfer;
 import dev.ordo.broadcast.entry.Configuration;
 import dev.ordo.broadcast.entry.Entry;
 import dev.ordo.broadcast.entry.OrderState;
+import dev.ordo.recovery.files.PendingMarker;
 import dev.ordo.recovery.files.StoreDirectories;
 import dev.ordo.recovery.files.ViewHistory;
 import dev.ordo.server.config.Setting;
@@ -30,6 +31,7 @@ public final class ReplicaTransfer implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(ReplicaTransfer.class);
 
     private final StoreDirectories directories;
+    private final PendingMarker pendingMarker;
     private final Consumer<String> restartRequester;
     private final Supplier<@Nullable OrderState> appliedState;
     private final Joiner joiner;
@@ -44,7 +46,9 @@ public final class ReplicaTransfer implements AutoCloseable {
             BulkTransport transport,
             Supplier<List<Integer>> donorIds,
             Supplier<@Nullable OrderState> appliedState,
+            PendingMarker pendingMarker,
             Consumer<String> restartRequester) {
+        this.pendingMarker = pendingMarker;
         this.appliedState = appliedState;
         this.directories = new StoreDirectories(configuration.getDataDirectory());
         this.restartRequester = restartRequester;
@@ -89,7 +93,7 @@ public final class ReplicaTransfer implements AutoCloseable {
 
     private boolean tryDiscardAndRestart(String reason) {
         try {
-            directories.markStoreForDeletion();
+            pendingMarker.writeMarker(directories::markStoreForDeletion);
         } catch (IOException exception) {
             LOG.error("Cannot mark the store as wrong, and will try again: {}: {}", reason, exception.toString());
             return false;

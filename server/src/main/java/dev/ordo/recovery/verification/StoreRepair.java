@@ -3,6 +3,7 @@ package dev.ordo.recovery.verification;
 import dev.ordo.log.CorruptionException;
 import dev.ordo.recovery.api.RecoveryHost;
 import dev.ordo.recovery.files.Lineage;
+import dev.ordo.recovery.files.PendingMarker;
 import dev.ordo.recovery.files.StoreDirectories;
 import dev.ordo.recovery.transfer.DonorSelector;
 import dev.ordo.recovery.transfer.TransferChannel;
@@ -30,6 +31,7 @@ public final class StoreRepair implements VerifiedSite, AutoCloseable {
     private final int siteId;
     private final RecoveryHost host;
     private final StoreDirectories directories;
+    private final PendingMarker pendingMarker;
     private final BulkTransport transport;
     private final TransferSettings settings;
     private final Function<Command, CompletableFuture<Long>> submitter;
@@ -44,6 +46,7 @@ public final class StoreRepair implements VerifiedSite, AutoCloseable {
             int siteId,
             RecoveryHost host,
             StoreDirectories directories,
+            PendingMarker pendingMarker,
             BulkTransport transport,
             TransferSettings settings,
             Function<Command, CompletableFuture<Long>> submitter,
@@ -52,6 +55,7 @@ public final class StoreRepair implements VerifiedSite, AutoCloseable {
         this.siteId = siteId;
         this.host = host;
         this.directories = directories;
+        this.pendingMarker = pendingMarker;
         this.transport = transport;
         this.settings = settings;
         this.submitter = submitter;
@@ -110,7 +114,7 @@ public final class StoreRepair implements VerifiedSite, AutoCloseable {
                 directories.getDiscarded(),
                 reason);
         try {
-            directories.quarantineStore(reason);
+            pendingMarker.writeMarker(() -> directories.quarantineStore(reason));
         } catch (IOException e) {
             throw new UncheckedIOException("cannot put the store in quarantine", e);
         }

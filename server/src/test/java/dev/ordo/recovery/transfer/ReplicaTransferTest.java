@@ -12,6 +12,7 @@ import dev.ordo.broadcast.entry.Rejoin;
 import dev.ordo.broadcast.entry.View;
 import dev.ordo.recovery.TestNetwork;
 import dev.ordo.recovery.TestStores;
+import dev.ordo.recovery.files.PendingMarker;
 import dev.ordo.recovery.files.StoreDirectories;
 import dev.ordo.recovery.files.ViewHistory;
 import dev.ordo.server.TestSites;
@@ -108,7 +109,12 @@ class ReplicaTransferTest {
         CompletableFuture<String> restart = new CompletableFuture<>();
 
         try (ReplicaTransfer transfer = new ReplicaTransfer(
-                configuration, network.getTransport(1), () -> List.of(2), () -> appliedState, restart::complete)) {
+                configuration,
+                network.getTransport(1),
+                () -> List.of(2),
+                () -> appliedState,
+                new PendingMarker(),
+                restart::complete)) {
             transfer.start("test");
             assertThat(restart).succeedsWithin(TestSites.TIMEOUT);
         }

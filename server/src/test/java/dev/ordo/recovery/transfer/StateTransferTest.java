@@ -14,6 +14,7 @@ import dev.ordo.recovery.TestStores;
 import dev.ordo.recovery.api.RecoveryHost;
 import dev.ordo.recovery.files.CheckpointFile;
 import dev.ordo.recovery.files.FileFaults;
+import dev.ordo.recovery.files.PendingMarker;
 import dev.ordo.recovery.files.StoreDirectories;
 import dev.ordo.recovery.startup.StoreWithLog;
 import dev.ordo.recovery.verification.StateChecksum;
@@ -196,6 +197,7 @@ class StateTransferTest {
                     4,
                     host,
                     directories,
+                    new PendingMarker(),
                     test.network.getTransport(4),
                     SETTINGS,
                     _ -> new CompletableFuture<>(),
