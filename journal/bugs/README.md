@@ -7,46 +7,48 @@
 - [A bridge that has just restarted stalls the sites behind it](restarted-bridge.md)
 - [A cast of a float to text ignores extra_float_digits](float-cast-ignores-extra-float-digits.md)
 - [A change of an enum or a role aborts transactions that do not use it](enum-or-role-change-aborts-unrelated-transactions.md)
-- [A computed name hides a substituted table from the guard of referential actions](computed-name-hides-substituted-table.md)
 - [A computed pattern keeps a migration from committing](costly-pattern-keeps-migration-from-committing.md)
 - [A constant that a routine turns into a password is stored](constant-for-a-password-is-stored.md)
 - [A contended `setval` gets its answer after a minute](contended-setval-answers-late.md)
 - [A former owner's grants and a captured call survive an upgrade from 0.2.0](damage-of-release-0-2-0-survives-upgrade.md)
 - [A holder that idles or is cut off loses its row locks](idle-holder-loses-row-locks.md)
 - [A long query builds a hash table that does not pay](long-query-builds-costly-hash-table.md)
+- [A new column that depends on a subscriber's settings did not stop the stream](subscriber-settings-change-new-column.md)
 - [A new job aborts a worker whose SKIP LOCKED batch is short](new-job-aborts-short-batch.md)
-- [A quoted or three-part qualified name makes a cascade run as its caller](quoted-qualified-name-demotes-cascade.md)
+- [A partition with an unrelated owner made each dump fail, and a restore omit its indexes](unrelated-owners-block-dump.md)
 - [A relative update aborts if it calls a function outside the replayable subset](relative-update-outside-replay-aborts.md)
 - [A relative update fails beside a row lock](relative-update-fails-beside-row-lock.md)
 - [A replica that copies from a site of 0.4.0 keeps a needless backup](replica-keeps-store-beside-earlier-donor.md)
 - [A restart beside an absent voter stops commits for 10 s](restart-beside-absent-voter-stalls-commits.md)
 - [A restarted site answers late after it reports ready](restarted-site-loses-lease.md)
+- [A restored index used the built-in `unaccent` in place of the user's](restored-index-uses-builtin-function.md)
 - [A restored memory snapshot of a stopped site skips the wait for absent voters](memory-snapshot-skips-the-wait.md)
 - [A sale that yields to a short batch aborts its competitors, or fails itself](yielding-sale-aborts-competitors.md)
 - [A site that has missed a build serves nobody until it has computed it](absent-site-computes-build-before-serving.md)
+- [A site with slow fsyncs lost its lease when another site was added](added-site-stalls-site-with-slow-disk.md)
 - [A tenant whose role is read from a table gets OD001 for another's commit](late-role-gets-other-tenants-outcome.md)
 - [A text request id commits again after its retention](expired-request-id-commits-again.md)
 - [A trigger from a dump or an earlier release has no author](restored-trigger-has-no-author.md)
-- [A trigger that a cascade cannot fire makes it run as its caller](unreachable-trigger-demotes-cascade.md)
 - [A view of 0.3.0 has lost the table of a star](earlier-view-loses-star-qualifier.md)
-- [A waiter keeps the exclusion key of a holder that has rolled back](waiter-keeps-exclusion-key.md)
 - [After a burst, one or two sites refuse all of its excess](few-sites-refuse-a-burst.md)
 - [After a failover, a client's first commit waits for the full lease of its dead site](failover-waits-for-full-lease.md)
-- [After a partial rollback, a request id belongs to the login, and another tenant gets its result](partial-rollback-gives-request-id-to-login.md)
 - [An outdated unique index stalls the writers of a large table](outdated-unique-index-stalls-writers.md)
 - [An unstaged large commit delays others](unstaged-large-commit-delays-others.md)
-- [Behind PgBouncer, one client's date order ends the check of another's COPY](pgbouncer-chooses-date-order.md)
-- [Beside an overloading job, cheap updates get 53000](job-backlog-refuses-cheap-updates.md)
+- [Behind PgBouncer, a pgjdbc client inherits another client's DMY](pooled-client-inherits-day-first-order.md)
 - [Beyond the cores' capacity, a sales opening times out in the clients' pools](sales-opening-queues-in-pools.md)
 - [Debezium's incremental snapshot fails on a hot row](debezium-incremental-snapshot-is-empty.md)
+- [Loading a table and attaching it to a published parent gets 54000](load-and-attach-is-refused-beside-slot.md)
 - [One large message on slow links ends leases](large-message-on-slow-links-ends-leases.md)
+- [The finalization changed a call in a partition key](finalization-changes-call-in-partition-key.md)
 - [The finalization from 0.3.0 stops all commits on a large schema](finalization-stalls-large-schema.md)
 - [The first queue after a deep fall of the bandwidth outlasts the deadline](deep-link-cap-outlasts-the-deadline.md)
 - [The key of a current site or replica is trusted fully](members-key-is-trusted-fully.md)
+- [The retry of a transaction with two roles gets 42501 instead of OD001](retry-with-two-roles-gets-42501.md)
 - [The routes of a long chain form slowly](long-chain-forms-slowly.md)
 - [to_char of a float has other digits than in PostgreSQL](to-char-of-float-has-other-digits.md)
 - [Two kinds of view do not restore from a dump](printed-view-is-refused.md)
 - [Under a path with a namesake, a cascade takes quadratic time in the tables with triggers](cascade-traversal-is-quadratic.md)
+- [Under an overload, updates of several tenths of a second are answered after more than 3 s](long-costly-updates-answer-late.md)
 - [Without a majority, a backup needs an option, and a scheduled one fails](backup-without-majority-needs-option.md)
 
 ## Stated limits
@@ -123,6 +125,7 @@
 - [A cap of all links in two steps ends leases](link-cap-in-two-steps.md)
 - [A capitalized CSV header in another order swapped columns](import-swaps-columns-under-capitalized-header.md)
 - [A cascade ran without a search path](error-cascade-runs-without-search-path.md)
+- [A cast to `char(n)[]` ended a site, and in a build all sites](padded-array-cast-crashes-sites.md)
 - [A cast to regclass found the index of an unfinished schema change](regclass-cast-finds-unfinished-index.md)
 - [A chained replica drops open requests](chained-replica-drops-requests.md)
 - [A change of partitions passes LOCK TABLE](partition-ddl-passes-table-lock.md)
@@ -141,6 +144,7 @@
 - [A COMMIT that was refused for lack of workers left its block open](refused-commit-leaves-transaction-open.md)
 - [A committed transaction was answered with 53200](committed-transaction-reports-53200.md)
 - [A committed update answered XX000](committed-update-reports-enum-error.md)
+- [A computed name hides a substituted table from the guard of referential actions](computed-name-hides-substituted-table.md)
 - [A condition with side effects ran for rows that a comparison rejects](volatile-condition-runs-for-rejected-rows.md)
 - [A constant setval after a draw repeated that value](setval-after-insert-repeats-value.md)
 - [A constant setval after an insertion is ignored, or repeats a value](restarted-setval-is-wrong.md)
@@ -159,6 +163,7 @@
 - [A cursor on a locking view returned rows that its transaction had deleted](cursor-on-locking-view-returns-changed-rows.md)
 - [A cursor returned changed rows of a locking subquery in a join](joined-locking-subquery-returns-changed-rows.md)
 - [A cursor WITH HOLD followed later settings](hold-cursor-keeps-settings.md)
+- [A cursor WITH HOLD returned later values of currval and lastval](hold-cursor-reads-later-currval.md)
 - [A cut-off site answered `SHOW ordo.seqno` unmarked](show-seqno-unmarked-at-cut-off-site.md)
 - [A damaged block at start-up causes a crash loop](damaged-block-crash-loop.md)
 - [A damaged store that could not be described blocked every start](discarded-store-blocks-start.md)
@@ -205,6 +210,7 @@
 - [A kill during a log write stops a bare majority for 60 s](kill-during-log-write-stops-majority.md)
 - [A kill while the saved log was applied left out its commits](kill-abandons-saved-log.md)
 - [A large COPY after TRUNCATE conflicted with a connected consumer](copy-after-truncate-conflicts-with-consumer.md)
+- [A large COPY after TRUNCATE repeated a part 500 times beside a table lock](copy-after-truncate-spins-on-table-lock.md)
 - [A large COPY is not staged if Sync arrives late](late-sync-prevents-staged-copy.md)
 - [A large deferred check never committed](deferred-foreign-key-never-commits.md)
 - [A large DELETE was refused on a nearly full disk](large-delete-fails-on-nearly-full-disk.md)
@@ -213,6 +219,7 @@
 - [A later checkpoint destroyed the untrimmed log of a damaged store](later-checkpoint-drops-untrimmed-log.md)
 - [A later routine took the call of a body that an index used](later-routine-outdates-index.md)
 - [A literal before BETWEEN lost its time of day](rows-string-literal-compared-with-two-types.md)
+- [A load beside locked exclusion keys stalls every site](locked-exclusion-keys-stall-all-sites.md)
 - [A lock before the first read got 40001 after a migration](lock-taken-first-gets-40001.md)
 - [A lock during a scan missed the previous holder's writes](advisory-lock-in-scan-reads-old-row.md)
 - [A lock in a transaction with DDL gets 40001 after unrelated DDL](lock-of-migration-fails-beside-unrelated-ddl.md)
@@ -257,6 +264,7 @@
 - [A new partition's rows were not streamed if its parent was published meanwhile](new-partition-beside-publication-is-not-streamed.md)
 - [A non-ASCII ORDO_PASSWORD was replaced in the C locale](init-replaces-non-ascii-password.md)
 - [A parameter could not have a type that its transaction had created](parameter-of-new-type-fails.md)
+- [A parameter in the predicate of ON CONFLICT got 42P10](parameter-in-conflict-predicate.md)
 - [A parameter with two uses took the first type](accepted-parameter-with-inconsistent-types.md)
 - [A partition could drop its inherited generation expression](partition-drops-inherited-expression.md)
 - [A password in a routine's body was stored in plaintext](routine-body-stores-password.md)
@@ -278,6 +286,7 @@
 - [A procedure's variables kept an enum's former labels](procedure-keeps-enum-labels.md)
 - [A published table took an unpublished one's name without a stop](unpublished-name-reuse-does-not-stop.md)
 - [A qualified name made a cascade run as its caller](qualified-name-demotes-cascade.md)
+- [A quoted or three-part qualified name makes a cascade run as its caller](quoted-qualified-name-demotes-cascade.md)
 - [A quoted path in ordo.conf was taken as a relative one](quoted-archive-directory-is-relative.md)
 - [A raised failure timeout blocks the rejoin](raised-failure-timeout-blocks-rejoin.md)
 - [A RANGE frame on `time` wrapped at midnight](range-frame-wraps-at-midnight.md)
@@ -335,11 +344,13 @@
 - [A restart erases the evidence of a reverted volume](restart-erases-rollback-evidence.md)
 - [A restarted sequencer ordered a payload of its previous run out of turn](new-epoch-orders-payload-of-previous-run.md)
 - [A restarted statement could deadlock on an inherited lock](inherited-lock-deadlocks.md)
+- [A restore changed the state of a partition's trigger](restore-loses-state-of-partition-trigger.md)
 - [A restore followed the history that a second forced recovery had abandoned](restore-after-second-forced-recovery.md)
 - [A restore followed the history that recover-majority had discarded](archive-restores-discarded-history.md)
 - [A restore from a mount point failed on lost+found](restore-fails-on-lost-and-found.md)
 - [A restore from only the lost sites' archives followed the discarded history](lost-sites-archives-restore-discarded-history.md)
 - [A restore left the tables of an ordinary owner empty](dump-restore-loses-rows-of-ordinary-owner.md)
+- [A restore omitted the index of a partition that an administrator owns](restore-builds-partition-index-without-grants.md)
 - [A restore refused a trigger on a table with a generated column](upgraded-trigger-is-not-restored.md)
 - [A restore refused an overload that followed its caller](restore-refuses-overload-after-body.md)
 - [A restore refused right clocks while a standby was down](restore-takes-long-link-for-wrong-clock.md)
@@ -349,10 +360,10 @@
 - [A restored dump lacked a table whose CHECK names a row type](restore-omits-table-with-row-type-check.md)
 - [A restored dump lacked an index on a RETURN body](restore-omits-unique-index.md)
 - [A restored dump lacked each view on a view whose owner has a grant](restore-omits-view-on-granted-view.md)
-- [A restored index used the built-in `unaccent` in place of the user's](restored-index-uses-builtin-function.md)
 - [A restored memory snapshot can acknowledge another payload](restored-memory-acknowledges-other-payload.md)
 - [A restored table of wide rows lacked its primary key](restore-omits-primary-key-of-wide-table.md)
 - [A restored view returned one row of nulls](dump-leaves-placeholder-view.md)
+- [A retried CREATE TABLE after SET ROLE got 42P07 instead of OD001](ddl-retry-as-role-misses-its-commit.md)
 - [A retry behind a lock saw its own commit](request-retry-after-lock-sees-own-commit.md)
 - [A retry got 23505 on its first attempt's row](request-retry-gets-unique-violation.md)
 - [A retry sends a notice about its own commit before OD001](retry-sends-notice-about-own-commit.md)
@@ -409,6 +420,7 @@
 - [A slow origin lengthened the timeout for its own payloads](slow-origin-lengthens-its-own-timeout.md)
 - [A small table with a new CHECK and a new parent gets XX000 beside a writer](attach-after-check-fails-internally.md)
 - [A snapshot moved past the position that it had returned](snapshot-moves-past-returned-wal-lsn.md)
+- [A spilled load beside many row locks of its table stalls every site](spilled-load-beside-row-locks-stalls-all-sites.md)
 - [A STABLE default saw the rows of its own INSERT or COPY](stable-default-sees-rows-of-its-insert.md)
 - [A STABLE function in a CHECK or a trigger's condition saw its statement's rows](stable-condition-sees-own-rows.md)
 - [A staged COPY in a block checked a deferred key early](staged-copy-checks-deferred-key-early.md)
@@ -418,6 +430,7 @@
 - [A stalled upload ended other sessions with large messages](stalled-upload-holds-budget.md)
 - [A standby that failed at its takeover halted the two remaining voters of three](standby-failure-in-takeover-halts-majority.md)
 - [A start before the archive's volume was mounted left a silent gap](archive-silent-gap-after-restart.md)
+- [A start-up DateStyle without an order hid a role's new date order](startup-style-hides-late-date-order.md)
 - [A starting site ended the quarantine of its unreadable store](starting-site-ends-quarantine.md)
 - [A statement lost the rest of its scan if its function truncated the table](scan-ends-at-nested-truncate.md)
 - [A statement that added a column and changed its default did not stop the stream](default-changed-by-adding-statement-does-not-stop.md)
@@ -450,6 +463,7 @@
 - [A transaction with a dropped table was sent with two schemas](dropped-table-mixes-schemas.md)
 - [A trigger erased sales beside a second counter](trigger-with-second-counter-loses-sales.md)
 - [A trigger made a checkout erase other sales](trigger-loses-escrow-sales.md)
+- [A trigger that a cascade cannot fire makes it run as its caller](unreachable-trigger-demotes-cascade.md)
 - [A trigger that derives an escrow column aborted checkouts](derived-escrow-column-aborts-checkout.md)
 - [A type change in steps made a RETURN body read other columns](type-change-makes-body-read-other-column.md)
 - [A type change never committed beside checkouts, whatever ordo.row_locks was](row-locks-starve-table-rewrite.md)
@@ -469,7 +483,10 @@
 - [A volatile function in FROM ran twice](rows-volatile-function-in-from-runs-twice.md)
 - [A volatile key was evaluated twice](rows-volatile-key-evaluated-twice.md)
 - [A volatile set-returning call ran for rows beyond the limit](set-returning-call-runs-before-limit.md)
+- [A waiter keeps the exclusion key of a holder that has rolled back](waiter-keeps-exclusion-key.md)
 - [A widened generated column gained digits](widened-generated-column-gains-digits.md)
+- [A window function kept the memory charge of each computed argument](window-function-keeps-argument-charges.md)
+- [A wrapper with the name of a built-in function called itself](wrapper-of-builtin-calls-itself.md)
 - [A written new label took a former name, and a subscriber stored the wrong one](new-label-takes-former-name.md)
 - [About one in 400 asyncpg logins failed](asyncpg-login-fails-on-nonce.md)
 - [ADD COLUMN shifted a view's columns](rows-view-columns-shift-after-add-column.md)
@@ -479,9 +496,11 @@
 - [After 40003, psycopg's prepared statement was missing](retracted-parse-breaks-connection.md)
 - [After a change of `application_name`, a read lacked that client's commit](application-name-change-misses-own-commit.md)
 - [After a forced recovery, the survivor committed a replica's transactions of the lost history](replica-resubmits-commit-of-lost-history.md)
+- [After a forced recovery, the survivor committed other sites' transactions of the lost history](survivor-orders-payloads-of-lost-history.md)
 - [After a full disk, a site stayed `disk_failed`](site-never-resumes-after-full-disk.md)
 - [After a function had reset the role, another tenant got OD001 with the result](function-resets-role-of-request.md)
 - [After a partial replay, `ctid` named another row](partial-replay-keeps-old-ctid.md)
+- [After a partial rollback, a request id belongs to the login, and another tenant gets its result](partial-rollback-gives-request-id-to-login.md)
 - [After a repeated join, a selected key did not identify its escrow row](repeated-join-misattributes-escrow-read.md)
 - [After a self-join, an escrow read counts for the wrong row](self-join-misattributes-escrow-read.md)
 - [After a spill, the stream omitted deletions and sent insertions as updates](spilled-transaction-mislabels-changes.md)
@@ -494,6 +513,7 @@
 - [After one failed fsync, a joiner copied the rows forever](failed-fsync-repeats-state-transfer.md)
 - [After one failure, scheduled backups needed the space of a full copy](failed-scheduled-backup-needs-full-space.md)
 - [After one NOWAIT failure, a routine never got that row](routine-never-gets-refused-lock.md)
+- [After OWNER TO, a restore left a partition with partitions detached](restore-leaves-subpartition-detached.md)
 - [After RENAME COLUMN, a BEGIN ATOMIC body deleted every row](renamed-column-makes-body-delete-all-rows.md)
 - [After the upgrade, queries ignored an index whose time zone is a column](upgrade-disables-index-on-zone-column.md)
 - [After UPDATE ... FROM, an escrow read counted for the wrong row](update-from-misattributes-escrow-read.md)
@@ -543,6 +563,9 @@
 - [An offline backup was refused just after keep-store](kept-store-refuses-offline-backup.md)
 - [An operator ran before the condition that guards it](operator-precedes-its-guard.md)
 - [An outdated clean stop file loses a commit](outdated-clean-stop-file-loses-commit.md)
+- [An outdated exclusion constraint accepted overlapping rows](outdated-exclusion-constraint-accepts-overlap.md)
+- [An outvoted replica exited on a full disk, and kept its wrong rows for its next start](outvoted-replica-exits-on-full-disk.md)
+- [An outvoted replica restarted by itself, and served its wrong rows again](outvoted-replica-restarts-with-wrong-rows.md)
 - [An outvoted site served its wrong rows while its disk was full](outvoted-site-serves-on-full-disk.md)
 - [An overloaded site refused the holder of an advisory lock](overload-refuses-advisory-holder.md)
 - [An oversized row in a build ended all sites, also after a restart](oversized-row-in-build-halts-cluster.md)
@@ -558,13 +581,16 @@
 - [asyncpg's `fetchval()` aborted on a hot row](fetchval-aborts-on-hot-row.md)
 - [ATTACH PARTITION committed beside a new partition for its rows, and a restarted site diverged](attach-ignores-new-partition-of-ancestor.md)
 - [Behind HAProxy, cancel requests were lost after a site had returned](cancel-is-lost-after-failback.md)
+- [Behind PgBouncer, one client's date order ended the check of another's COPY](pgbouncer-chooses-date-order.md)
 - [Below the disk's reserve, a routine could not drop a trigger or a policy](routine-cannot-drop-trigger-below-reserve.md)
 - [Below the disk's reserve, a routine could not drop a view or cascade to SET NULL](routine-delete-fails-below-reserve.md)
 - [Beside a dead voter, updates filled a needed disk and stopped the order](absent-voter-counts-as-free-disk.md)
 - [Beside a dropped table, a subscriber filled the wrong column](unrelated-drop-fills-wrong-column.md)
 - [Beside a dropped table, a subscriber stored the wrong enum label](unrelated-drop-stores-wrong-label.md)
+- [Beside an overloading job, cheap updates got 53000](job-backlog-refuses-cheap-updates.md)
 - [BETWEEN, IN, OFFSET, DISTINCT and MATERIALIZED evaluated other rows](volatile-evaluation-counts.md)
 - [Builds waited forever while a majority of the voters worked](build-counts-standbys-as-voters.md)
+- [Busy cores turned an update of 0.9 s into a batch job, which is not limited](busy-cores-disable-costly-update-limit.md)
 - [CALL in PL/pgSQL refused a field or `$1` as an output argument](call-refuses-field-as-output.md)
 - [CASCADE failed on a table that is partitioned by an enum](cascade-fails-on-enum-partition-key.md)
 - [Catalog counts and dependencies include the member of an unfinished schema change](catalog-counts-include-unfinished-member.md)
@@ -658,6 +684,8 @@
 - [NULLIF of two types no longer matched its index](nullif-misses-its-index.md)
 - [NULLIF returned the type of its second argument](nullif-widens-type.md)
 - [Object names in literals lost a table or a view in a restore](object-literal-is-not-restored.md)
+- [OD001 showed a tenant's result if its setting was reset before the id was set](setting-before-request-id-shows-tenants-result.md)
+- [OD001 showed a tenant's result if the id belonged to the login or a shared role](shared-owner-shows-tenants-result.md)
 - [OD001 showed one tenant the row of another](request-result-shows-hidden-row.md)
 - [Offline commands ran with a faulty JIT pass, and trusted their replay](offline-commands-keep-faulty-jit-pass.md)
 - [Omitting a generated key column stopped every subscriber](omitted-generated-key-stops-subscriber.md)
@@ -669,6 +697,7 @@
 - [One failed fsync of the MANIFEST left a store that could not be opened](failed-manifest-fsync-destroys-store.md)
 - [One fast clock ended a point-in-time restore early](fast-clock-ends-restore-early.md)
 - [One large row stops a replica behind a slow link](large-row-stops-replica.md)
+- [One old call, long or cheap, disabled the limit for a later burst](old-call-disables-costly-update-limit.md)
 - [One query over wide rows ended a site with a small heap](query-of-wide-rows-exhausts-small-heap.md)
 - [One read error of the log left a gap in the archive](log-read-error-leaves-archive-gap.md)
 - [One replica's full disk aborted every migration](full-replica-aborts-migrations.md)
@@ -687,6 +716,7 @@
 - [ordo import ignored --date-order in the schema](import-ignores-date-order-in-schema.md)
 - [ordo import refused schemas that name session functions](import-refuses-session-functions.md)
 - [ordo_backup on a full disk failed with XX000](backup-on-full-disk-is-internal-error.md)
+- [Parallel COPY of wide rows ended the site](parallel-copy-of-wide-rows-crashes-site.md)
 - [Parse alone started the idle transaction timeout](prepare-starts-idle-transaction-timeout.md)
 - [Pauses at three quarters of the capacity count as overload](pauses-count-as-overload.md)
 - [pg_dump cut a `bpchar` default to one character](dump-truncates-bpchar-default.md)
@@ -763,6 +793,7 @@
 - [The packaged PgBouncer configuration needed a driver setting that only its test had](pgbouncer-needs-undocumented-setting.md)
 - [The plan cache exhausted the heap](plan-cache-exhausts-heap.md)
 - [The previous definitions of a transaction exhausted a sender's heap](previous-definitions-exhaust-heap.md)
+- [The replacement of passwords broke two kinds of routine](password-rewrite-refuses-valid-routine.md)
 - [The result of a failed or rolled-back build is not certified](undone-build-escapes-certification.md)
 - [The stream omitted the changes of a table that their transaction drops](dropped-table-omits-earlier-changes.md)
 - [The upgrade from 0.1.0 forgot request ids and locks](upgrade-forgets-ids-and-locks.md)
@@ -777,6 +808,7 @@
 - [TRUNCATE CASCADE hid a substituted table from the guard of referential actions](truncate-cascade-hides-substituted-table.md)
 - [TRUNCATE needed the privilege on each partition](truncate-needs-privilege-on-partitions.md)
 - [Two archives did not fill each other's damage](archives-do-not-fill-each-other.md)
+- [Two backups that ended together could tear the record of the last backup](concurrent-backups-tear-their-record.md)
 - [Two corrections changed the results of functions that an index had stored](corrected-function-outdates-its-index.md)
 - [Two kinds of read under a lock were not compared](lock-holder-reads-outdated-row.md)
 - [Two spilled updates of disjoint ranges got 40001](disjoint-spilled-updates-conflict.md)

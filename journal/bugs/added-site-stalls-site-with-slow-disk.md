@@ -1,6 +1,6 @@
 # A site with slow fsyncs lost its lease when another site was added
 
-Status: fixed for additions and promotions. A removal still waits, as [documented](../../docs/internals/broadcast.md#a-slow-disk).
+Status: open for removals, and fixed for additions and promotions. A removal still waits, as [documented](../../docs/internals/broadcast.md#a-slow-disk).
 
 Found by a review of [the fix for takeovers](takeover-of-sequencer-stalls-slow-disk.md) at d8342b12.
 
@@ -14,4 +14,4 @@ Failed attempts: none. A removal was left as it is: the records of revoked keys 
 
 Cost: none. A removal stalls such a site for up to two of its fsyncs: 1.0 s and 1.5 s in two runs, without an error.
 
-Test: `ApplyPipelineTest.appliesTheAdditionAndPromotionOfASiteBeyondTheLog`.
+Test: `ApplyPipelineTest.appliesTheAdditionAndPromotionOfASiteBeyondTheLog`, and `appliesTheRemovalOfASiteBeyondTheLog`, which is expected to fail.

@@ -16,6 +16,7 @@ import dev.ordo.engine.EngineConfig;
 import dev.ordo.recovery.evidence.AppliedEntryFile;
 import dev.ordo.recovery.evidence.LogWatermark;
 import dev.ordo.replica.AppliedLog;
+import dev.ordo.sql.ExpectedFailure;
 import dev.ordo.statemachine.certification.Read;
 import dev.ordo.statemachine.message.DecodedEntry;
 import dev.ordo.statemachine.message.Invocation;
@@ -237,6 +238,24 @@ class ApplyPipelineTest {
         flushFor(Duration.ofMillis(100));
         assertThat(store.getPublishedSeqno()).as("before the removal").isEqualTo(4);
         assertThat(store.getFlushedSeqno()).isEqualTo(1);
+        pipeline.close();
+    }
+
+    /** The wait for a slow disk can end the site's lease. */
+    @Test
+    void appliesTheRemovalOfASiteBeyondTheLog() {
+        Configuration added = new Configuration(1, List.of(new Configuration.Site(1, true, ""))).putSite(2, "");
+        pipeline.deliverOptimistic(new Entry(3, 0, 0, added));
+        pipeline.deliverOptimistic(new Entry(4, 0, 0, added.removeSite(2)));
+        pipeline.deliverUniform(4);
+
+        waitForPublication(3);
+        flushFor(Duration.ofMillis(100));
+        ExpectedFailure.assertStillFails(
+                "seqno of the removal",
+                () -> assertThat(store.getPublishedSeqno())
+                        .as("seqno of the removal")
+                        .isEqualTo(4));
         pipeline.close();
     }
 
