@@ -139,7 +139,7 @@ public final class ObjectNames {
             case "regclass" ->
                 index != null
                         ? Identifiers.quote(getIndexName(index))
-                        : object instanceof Relation relation ? format(relation) : null;
+                        : object instanceof Relation relation ? formatRegclass(relation) : null;
             case "regtype" -> type != null ? formatType(type) : null;
             case "regnamespace" -> object instanceof Schema schema ? Identifiers.quote(schema.name()) : null;
             case "regrole" -> object instanceof Role role ? Identifiers.quote(role.name()) : null;
@@ -157,6 +157,13 @@ public final class ObjectNames {
                         : null;
             default -> null;
         };
+    }
+
+    /** Dynamic SQL resolves this text again, so it has the schema if the guard of the search path would refuse it otherwise. */
+    private String formatRegclass(Relation relation) {
+        return SearchPathGuard.isRefused(relation, searchPath, catalog)
+                ? Identifiers.quote(catalog.getQualifiedName(relation))
+                : format(relation);
     }
 
     /** Returns the name of {@code object}, with its schema only if the search path does not find it. */

@@ -41,15 +41,19 @@ public record SearchPathGuard(int roleOid, int schemaOid, Set<String> callerSche
         return searchPath instanceof GuardedPath guarded ? guarded.schemaNames : searchPath;
     }
 
+    /** Returns whether searchPath has a guard that refuses the unqualified name of object. */
+    static boolean isRefused(SchemaObject object, List<String> searchPath, Catalog catalog) {
+        return searchPath instanceof GuardedPath guarded && guarded.guard.isSubstitute(object, catalog);
+    }
+
     /** Raises 42501 if searchPath has a guard, and has resolved name to object, which is a substitute. */
     static void checkResolution(QualifiedName name, SchemaObject object, List<String> searchPath, Catalog catalog) {
-        if (searchPath instanceof GuardedPath guarded
-                && name.schema() == null
-                && guarded.guard.isSubstitute(object, catalog)) {
+        if (name.schema() == null && isRefused(object, searchPath, catalog)) {
             throw SqlException.format(
                             SqlState.INSUFFICIENT_PRIVILEGE,
                             "code cannot run as role \"%s\" while its caller's search_path selects \"%s\" of another role",
-                            catalog.getRole(guarded.guard.roleOid).name(),
+                            catalog.getRole(((GuardedPath) searchPath).guard.roleOid)
+                                    .name(),
                             catalog.getQualifiedName(object))
                     .withHint(
                             "Remove that schema from search_path, qualify the name, or give the routine a search_path.");

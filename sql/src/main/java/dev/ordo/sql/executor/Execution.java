@@ -39,7 +39,6 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Random;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
@@ -68,17 +67,33 @@ public final class Execution extends ForwardingContext implements CatalogContext
 
     public static final int WORK_UNITS_PER_ROW = 256;
 
-    /**
-     * A referential action or DDL on a table in the schema with schemaOid runs as role for callerName, which lacks the privileges of role.
-     *
-     * @param searchPathOverride that of the caller. Any other belongs to a routine that the work has called.
-     */
+    /** A referential action or DDL runs as role for callerName, which lacks the privileges of role. */
     private record Delegation(
             Role role,
             String callerName,
             boolean isDdl,
-            int schemaOid,
-            @Nullable List<String> searchPathOverride) {}
+            CallerPath callerPath,
+            @Nullable Delegation outer) {}
+
+    /** The search path of the caller of a delegation on a table in the schema with schemaOid. Work that keeps its privileges shares it. */
+    private static final class CallerPath {
+        final int schemaOid;
+
+        /** The values of {@link Execution#pathScopeDepth} and {@link ProcedureCalls#atomicDepth} when the delegation began. */
+        final int pathScopeDepth;
+
+        final int atomicDepth;
+
+        /** The schemas that callers and the routines of other roles have put into the search path. */
+        Set<String> schemaNames;
+
+        CallerPath(int schemaOid, int pathScopeDepth, int atomicDepth, Set<String> schemaNames) {
+            this.schemaOid = schemaOid;
+            this.pathScopeDepth = pathScopeDepth;
+            this.atomicDepth = atomicDepth;
+            this.schemaNames = schemaNames;
+        }
+    }
 
     private record Caller(String roleName, @Nullable Caller outer) {}
 
@@ -99,8 +114,8 @@ public final class Execution extends ForwardingContext implements CatalogContext
 
     private @Nullable Delegation delegation;
 
-    /** The schemas that callers and their routines have put into the search path, since the outermost delegation began. */
-    private Set<String> callerSchemaNames = Set.of();
+    /** The number of running calls that have their own search path, or are in {@link #runDefinerTrigger}. No enclosing guard applies in them. */
+    private int pathScopeDepth;
 
     /** In a build, the string constants that the current row has evaluated. As a pattern, such a text is not compiled for each row. */
     private @Nullable Set<String> rowConstants;
@@ -289,14 +304,32 @@ public final class Execution extends ForwardingContext implements CatalogContext
         Delegation current = delegation;
         return current != null
                         && current.role.name().equals(getRoleName())
-                        && Objects.equals(searchPathOverride, current.searchPathOverride)
-                ? new SearchPathGuard(current.role.oid(), current.schemaOid, callerSchemaNames)
+                        && pathScopeDepth == current.callerPath.pathScopeDepth
+                ? new SearchPathGuard(current.role.oid(), current.callerPath.schemaOid, current.callerPath.schemaNames)
                 : null;
     }
 
-    private void addCallerSchemas(Role delegatedRole) {
-        callerSchemaNames = Set.copyOf(Sets.union(
-                callerSchemaNames, Set.copyOf(Catalog.expandSearchPath(getSearchPath(), delegatedRole.name()))));
+    private void addCallerSchemas(Delegation target) {
+        target.callerPath.schemaNames = Set.copyOf(Sets.union(
+                target.callerPath.schemaNames,
+                Set.copyOf(Catalog.expandSearchPath(getSearchPath(), target.role.name()))));
+    }
+
+    /**
+     * Runs action, the call of a SECURITY DEFINER trigger function. If a referential action has fired it through no other routine, it has no guard: it
+     * would run with the same role and path if that action ran as its caller.
+     */
+    public <T extends @Nullable Object> T runDefinerTrigger(Supplier<T> action) {
+        Delegation current = delegation;
+        if (current == null || current.isDdl || getProcedureCalls().atomicDepth != current.callerPath.atomicDepth) {
+            return action.get();
+        }
+        pathScopeDepth++;
+        try {
+            return action.get();
+        } finally {
+            pathScopeDepth--;
+        }
     }
 
     /** Returns whether the path has a schema without USAGE. Like the key of a cached plan, that depends on the role and the path. */
@@ -331,11 +364,13 @@ public final class Execution extends ForwardingContext implements CatalogContext
             Supplier<T> action) {
         String outerRoleName = roleOverride;
         List<String> outerSearchPath = searchPathOverride;
+        int outerScopeDepth = pathScopeDepth;
         boolean wasWriteAllowed = isWriteAllowed;
         Caller outerCallers = callers;
         callers = newRoleName != null ? new Caller(getRoleName(), outerCallers) : outerCallers;
         roleOverride = newRoleName != null ? newRoleName : outerRoleName;
         searchPathOverride = newSearchPath != null ? newSearchPath : outerSearchPath;
+        pathScopeDepth += newSearchPath != null ? 1 : 0;
         isWriteAllowed &= allowWrites;
         boolean wasMaintainingIndex = isMaintainingIndex;
         isMaintainingIndex = false;
@@ -345,6 +380,7 @@ public final class Execution extends ForwardingContext implements CatalogContext
             roleOverride = outerRoleName;
             callers = outerCallers;
             searchPathOverride = outerSearchPath;
+            pathScopeDepth = outerScopeDepth;
             isWriteAllowed = wasWriteAllowed;
             isMaintainingIndex = wasMaintainingIndex;
         }
@@ -380,16 +416,18 @@ public final class Execution extends ForwardingContext implements CatalogContext
         boolean isCallerDelegated = outer != null && outer.role.name().equals(getRoleName());
         String callerName = (outer != null && isCallerDelegated) ? outer.callerName : getRoleName();
         if (!getAccessControl().canActAs(role.oid())) {
-            delegation = new Delegation(role, callerName, isDdl, table.schemaOid(), searchPathOverride);
-            addCallerSchemas(role);
+            Set<String> schemaNames = outer == null ? Set.of() : outer.callerPath.schemaNames;
+            CallerPath path =
+                    new CallerPath(table.schemaOid(), pathScopeDepth, getProcedureCalls().atomicDepth, schemaNames);
+            delegation = new Delegation(role, callerName, isDdl, path, outer);
+            addCallerSchemas(delegation);
         } else if (outer != null && isCallerDelegated) {
-            delegation = new Delegation(role, callerName, isDdl, outer.schemaOid, outer.searchPathOverride);
+            delegation = new Delegation(role, callerName, isDdl, outer.callerPath, outer);
         }
         try {
             return action.get();
         } finally {
             delegation = outer;
-            callerSchemaNames = outer == null ? Set.of() : callerSchemaNames;
         }
     }
 
@@ -778,8 +816,11 @@ public final class Execution extends ForwardingContext implements CatalogContext
         boolean hasNewPath = !sessionSearchPath.equals(context.getSearchPath());
         sessionRoleName = context.getRoleName();
         sessionSearchPath = context.getSearchPath();
-        if (hasNewPath && delegation != null && !delegation.role.name().equals(getRoleName())) {
-            addCallerSchemas(delegation.role);
+        for (Delegation target = hasNewPath ? delegation : null; target != null; target = target.outer) {
+            // The condition of a trigger may not write, and runs as the current role, whoever has created it.
+            if (!isWriteAllowed || !target.role.name().equals(getRoleName())) {
+                addCallerSchemas(target);
+            }
         }
     }
 

@@ -171,7 +171,11 @@ public final class CompiledRoutine {
 
     /** Calls a trigger function, and returns its record or null. */
     public @Nullable Object callTrigger(TriggerCall call, Execution execution) {
-        return call(requireNonNull(compilation.triggerVariables).rowType, TriggerVariables.listValues(call), execution);
+        SqlType rowType = requireNonNull(compilation.triggerVariables).rowType;
+        @Nullable Object[] values = TriggerVariables.listValues(call);
+        return routine.isSecurityDefiner()
+                ? execution.<@Nullable Object>runDefinerTrigger(() -> call(rowType, values, execution))
+                : call(rowType, values, execution);
     }
 
     private Activation createActivation(SqlType resultType, @Nullable Object[] arguments, Execution execution) {
