@@ -5,6 +5,7 @@
 - [`FOR UPDATE` does not exclude on a table with an escrow column](escrow-row-has-two-holders.md)
 - [A "char" that is not ASCII becomes empty](non-ascii-char-becomes-empty.md)
 - [A bridge that has just restarted stalls the sites behind it](restarted-bridge.md)
+- [A caller's trigger in a nested cascade changed search_path unseen](nested-action-changes-guarded-path.md)
 - [A cast of a float to text ignores extra_float_digits](float-cast-ignores-extra-float-digits.md)
 - [A change of an enum or a role aborts transactions that do not use it](enum-or-role-change-aborts-unrelated-transactions.md)
 - [A computed pattern keeps a migration from committing](costly-pattern-keeps-migration-from-committing.md)
@@ -782,6 +783,7 @@
 - [The final publication filtered a transaction's earlier changes](final-publication-filters-earlier-changes.md)
 - [The first site of a grown cluster exits on a damaged store](grown-cluster-first-site-exits.md)
 - [The first slot copied a large enum for each published table](slot-creation-with-large-enum-halts-all-sites.md)
+- [The guard of search_path refused triggers that had selected their table themselves](guard-refuses-qualified-regclass.md)
 - [The idle timeout ended a client that was reading](idle-timeout-ends-reading-client.md)
 - [The key of a removed site or replica stayed valid](removed-sites-key-stays-valid.md)
 - [The last site quarantines the only copy](last-site-quarantines-only-copy.md)
