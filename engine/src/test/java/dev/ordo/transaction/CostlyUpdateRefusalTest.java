@@ -33,6 +33,7 @@ class CostlyUpdateRefusalTest {
             try {
                 queueOtherUpdates(client.getTransaction().state.services.admission().costlyUpdates, threads);
                 client.getTransaction().countQueueWait(Duration.ofSeconds(2).toNanos());
+                writer.getTransaction().countQueueWait(Duration.ofSeconds(2).toNanos());
                 writer.execute(COSTLY_INSERT);
 
                 assertThat(catchError(() -> client.execute(COSTLY_INSERT.replace("20000", "20001") + " /* trace */"))
@@ -108,6 +109,7 @@ class CostlyUpdateRefusalTest {
                 writer.execute(firstText);
                 String sqlState = catchError(() -> client.execute(secondText)).code();
                 client.rollback();
+                writer.getTransaction().countQueueWait(Duration.ofSeconds(2).toNanos());
                 writer.run(firstText);
                 return sqlState;
             } finally {
