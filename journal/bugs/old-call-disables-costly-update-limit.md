@@ -1,6 +1,6 @@
 # One old call, long or cheap, disabled the limit for a later burst
 
-Status: fixed
+Status: open after a long call; fixed after a cheap one
 
 Found by the independent test of the order and the locks. Release 0.4.0 has no such limit.
 
@@ -8,8 +8,11 @@ Symptom: on two cores, one call of a function took 1.4 s, or did no work. After 
 
 Cause: a cost outside the range of [the limit](costly-updates-all-answer-late.md) exempted its statement, however old it was. The whole burst started before the first completion corrected it.
 
-Fix: such a cost counts as unknown after 1.5 s. The next call starts at once, and further ones get a core each until one has completed.
+Fix: a cost under 1 ms counts as unknown after 1.5 s. The next call starts at once, and further ones get a core each until one has completed.
 
-Cost: after a pause, concurrent calls of a batch job start up to 1.5 s later, as its first ones do. A burst within 1.5 s of an exempt call is still limited only from its first completion.
+Failed attempt: the same expiry for a cost over 1 s. A batch job then reserved whole cores at each start, so [it](cheap-updates-refuse-batch-job.md) and [other updates](starting-job-refuses-costly-updates.md) got 53000 for work that release 0.4.0 served.
+It was undone. Until a call completes, the limiter cannot distinguish such a burst from the job's next run.
 
-Test: `CostlyUpdateLimiterTest.grantsNoBurstAfterAnOldExecutionThatWasNotLimited`.
+Cost: a burst within 1.5 s of a cheap call is still limited only from its first completion.
+
+Test: `CostlyUpdateLimiterTest.grantsNoBurstAfterAnOldCheapExecution`. `grantsNoBurstAfterAnOldLongExecution` is expected to fail.

@@ -7,7 +7,6 @@ import java.util.HashSet;
 import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.Map;
-import java.util.OptionalLong;
 import java.util.SequencedSet;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
@@ -41,9 +40,6 @@ public final class CostlyUpdateLimiter {
 
     /** A cost lives longer by this multiple of itself, since the next execution shares its core and so takes longer. */
     private static final int COST_LIFETIME_FACTOR = 3;
-
-    /** Beside cheaper updates, an execution of up to {@link #MAX_COST_NANOS} completes within this time. */
-    private static final long MAX_SHARED_EXECUTION_NANOS = TimeUnit.SECONDS.toNanos(5);
 
     /** While the queue drains in time, a wait may exceed its timeout by this, less twice the expected execution time. */
     private static final long MAX_EXTENSION_NANOS = TimeUnit.MILLISECONDS.toNanos(800);
@@ -117,10 +113,10 @@ public final class CostlyUpdateLimiter {
     /** For how long the last released permit was held. */
     private long lastHoldNanos;
 
-    /** Whether {@link #minWaitingCount} updates have waited at once since the queue was last empty. */
+    /** Whether a wait has timed out among {@link #minWaitingCount} waiting updates since the queue was last empty. */
     private boolean isOverloaded;
 
-    /** No update is refused until minWaitingCount wait at once. */
+    /** No update is refused until minWaitingCount are waiting at a timeout. A burst that drains earlier is no overload. */
     CostlyUpdateLimiter(int coreCount, int minWaitingCount, LongSupplier clock) {
         this.capacityNanos = coreCount * NANOS_PER_CORE;
         this.minWaitingCount = minWaitingCount;
@@ -217,10 +213,10 @@ public final class CostlyUpdateLimiter {
                         < COST_LIFETIME_NANOS + COST_LIFETIME_FACTOR * costNanos;
     }
 
-    /** An old execution outside the limited range may have had other parameters than the burst that follows it. */
+    /** An old cheap execution may have had other parameters than the burst that follows it. A batch job stays exempt between its runs. */
     private boolean isExpiredExemption(int statementHash, long costNanos) {
         return costNanos >= 0
-                && !isLimited(costNanos)
+                && costNanos < MIN_COST_NANOS
                 && clock.getAsLong() - completionNanos.get(statementHash & (SLOT_COUNT - 1)) >= COST_LIFETIME_NANOS;
     }
 
@@ -250,31 +246,17 @@ public final class CostlyUpdateLimiter {
 
     /** A statement without a recent cost may be a batch job, and a few clients, such as a parallel import, are slowed by the wait itself. */
     private synchronized boolean tryGrantAfterTimeout(Permit permit) {
-        if (!permit.isGranted && (!isOverloaded || mayBeBatchJob(permit))) {
-            grantPermit(permit);
+        if (!permit.isGranted) {
+            isOverloaded |= waitingPermits.size() >= minWaitingCount;
+            if (!isOverloaded || !hasRecentLimitedCost(permit.statementHash)) {
+                grantPermit(permit);
+            }
         }
         return permit.isGranted;
     }
 
-    /** Where cheaper updates have slowed a statement's executions, the lack of a recent completion does not indicate a batch job. */
-    private boolean mayBeBatchJob(Permit permit) {
-        if (hasRecentLimitedCost(permit.statementHash)) {
-            return false;
-        }
-        long costNanos = findCostNanos(permit.statementHash);
-        if (excessGrantCount == permit.initialExcessGrantCount || (costNanos >= 0 && !isLimited(costNanos))) {
-            return true;
-        }
-        long nowNanos = clock.getAsLong();
-        OptionalLong maxRunningNanos = runningPermits.stream()
-                .filter(runningPermit -> runningPermit.statementHash == permit.statementHash)
-                .mapToLong(runningPermit -> nowNanos - runningPermit.grantNanos)
-                .max();
-        return maxRunningNanos.isEmpty() || maxRunningNanos.getAsLong() >= MAX_SHARED_EXECUTION_NANOS;
-    }
-
     private synchronized void enqueuePermit(Permit permit) {
-        isOverloaded = (isOverloaded && !waitingPermits.isEmpty()) || waitingPermits.size() + 1 >= minWaitingCount;
+        isOverloaded &= !waitingPermits.isEmpty();
         permit.initialGrantCount = grantCount;
         permit.initialExcessGrantCount = excessGrantCount;
         waitingPermits.add(permit);

@@ -17,8 +17,6 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.IntSupplier;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 class CostlyUpdateLimiterTest {
     private static final int COSTLY = 1;
@@ -122,18 +120,50 @@ class CostlyUpdateLimiterTest {
                 "answerTime", () -> assertThat(answerTime).as("answerTime").isLessThanOrEqualTo(Duration.ofSeconds(3)));
     }
 
-    @ParameterizedTest
-    @ValueSource(longs = {0, 1400})
-    void grantsNoBurstAfterAnOldExecutionThatWasNotLimited(long costMillis) {
-        limiter.recordCost(COSTLY, Duration.ofMillis(costMillis).toNanos());
-        nowNanos.addAndGet(Duration.ofSeconds(2).toNanos());
-        for (int count = 0; count < 3; count++) {
-            assertThat(tryAcquireDuring(COSTLY, () -> {})).isPresent();
+    @Test
+    void grantsNoBurstAfterAnOldCheapExecution() {
+        assertNoBurstAfterOldExecution(Duration.ZERO);
+    }
+
+    @Test
+    void grantsNoBurstAfterAnOldLongExecution() {
+        assertStillFails("permitOfBurst", () -> assertNoBurstAfterOldExecution(Duration.ofMillis(1400)));
+    }
+
+    @Test
+    void reservesNoCoreForABatchJobThatStartsAgainAfterAPause() {
+        limiter.recordCost(OTHER, Duration.ofSeconds(2).toNanos());
+        nowNanos.addAndGet(Duration.ofHours(1).toNanos());
+        for (int count = 0; count < 8; count++) {
+            assertThat(tryAcquireDuring(OTHER, () -> {})).isPresent();
         }
 
-        assertThat(tryAcquireDuring(COSTLY, () -> {})).isEmpty();
-        limiter.recordCost(COSTLY, Duration.ofMillis(costMillis).toNanos());
-        assertThat(tryAcquireDuring(COSTLY, () -> {})).isPresent();
+        limiter.recordCost(COSTLY, Duration.ofMillis(150).toNanos());
+        assertThat(tryAcquire(COSTLY)).isNotNull();
+    }
+
+    /** A second waiter arrives, and is granted before the first one times out. */
+    @Test
+    void refusesNothingAfterABurstHasDrained() {
+        CostlyUpdateLimiter tolerant = new CostlyUpdateLimiter(2, 2, nowNanos::get);
+        occupyCores(tolerant);
+        tolerant.recordCost(OTHER, Duration.ofMillis(4).toNanos());
+
+        Permit permit = tolerant.acquirePermit(COSTLY, 1, () -> {
+            tolerant.releasePermit(tolerant.acquirePermit(OTHER, 0, () -> {}));
+            nowNanos.addAndGet(Duration.ofMillis(500).toNanos());
+        });
+
+        assertThat(permit).isNotNull();
+    }
+
+    @Test
+    void refusesTheLastWaitersOfAnOverloadButNoLaterOne() {
+        CostlyUpdateLimiter tolerant = new CostlyUpdateLimiter(2, 32, nowNanos::get);
+        tolerant.recordCost(COSTLY, Duration.ofMillis(900).toNanos());
+
+        assertThat(acquirePermitsAtOnce(tolerant, 40)).isEqualTo(2);
+        assertThat(tolerant.acquirePermit(COSTLY, 0, () -> {})).isNotNull();
     }
 
     @Test
@@ -275,6 +305,7 @@ class CostlyUpdateLimiterTest {
         assertThat(tryAcquire(OTHER)).isNull();
     }
 
+    /** Its first execution may be that of a batch job, or one of 0.9 s that cheaper updates slow. */
     @Test
     void exemptsAnUnmeasuredStatementBesideCheaperUpdatesOnlyAfterFiveSeconds() {
         assertThat(tryAcquire(COSTLY)).as("the first execution").isNotNull();
@@ -282,11 +313,24 @@ class CostlyUpdateLimiterTest {
         assertThat(tryAcquire(COSTLY)).isNotNull();
         limiter.recordCost(OTHER, Duration.ofMillis(5).toNanos());
 
-        assertThat(acquireBesideCheaperUpdate(Duration.ofMillis(900))).isNull();
+        Permit earlyPermit = acquireBesideCheaperUpdate(Duration.ofMillis(900));
+        assertStillFails(
+                "earlyPermit", () -> assertThat(earlyPermit).as("earlyPermit").isNull());
+        limiter.releasePermit(earlyPermit);
         nowNanos.addAndGet(Duration.ofSeconds(5).toNanos());
         Runnable expirePermits = () -> {};
         assertThat(tryAcquireDuring(COSTLY, expirePermits)).isPresent();
         assertThat(tryAcquire(COSTLY)).isNotNull();
+        assertThat(acquireBesideCheaperUpdate(Duration.ofMillis(900))).isNotNull();
+    }
+
+    @Test
+    void refusesNoNewBatchJobBesideCheaperUpdates() {
+        limiter.recordCost(OTHER, Duration.ofMillis(5).toNanos());
+        for (int count = 0; count < 3; count++) {
+            assertThat(tryAcquire(COSTLY)).isNotNull();
+        }
+
         assertThat(acquireBesideCheaperUpdate(Duration.ofMillis(900))).isNotNull();
     }
 
@@ -390,6 +434,18 @@ class CostlyUpdateLimiterTest {
                 .isLessThan(shortSleepNanos);
         assertThat(CostlyUpdateLimiter.measureCostNanos(startCpuNanos, 3 * shortSleepNanos))
                 .isGreaterThanOrEqualTo(3 * shortSleepNanos);
+    }
+
+    private void assertNoBurstAfterOldExecution(Duration cost) {
+        limiter.recordCost(COSTLY, cost.toNanos());
+        nowNanos.addAndGet(Duration.ofSeconds(2).toNanos());
+        for (int count = 0; count < 3; count++) {
+            assertThat(tryAcquireDuring(COSTLY, () -> {})).isPresent();
+        }
+
+        assertThat(tryAcquireDuring(COSTLY, () -> {})).as("permitOfBurst").isEmpty();
+        limiter.recordCost(COSTLY, cost.toNanos());
+        assertThat(tryAcquireDuring(COSTLY, () -> {})).isPresent();
     }
 
     private static Permit occupyCores(CostlyUpdateLimiter target) {
