@@ -11,6 +11,11 @@ Cause: the padding of the elements was reserved nowhere. Only replay charged it.
 Fix: a cast, its constant folding, and the binary input of such an array reserve the padded size first, and get 54000 or 53200.
 A site of release 0.4.0 would complete a build that this refuses, so casts stay unlimited until the upgrade is finalized.
 
-Cost: an array whose padded size exceeds the memory limit of a statement, or of a build's row, is refused although the heap might hold it.
+The first fix was incomplete: the independent test of dumps ended sites at b9927a9f with a literal, and with `jsonb_to_record`. The check of a literal now has the limit of a folding.
+`PaddingCounter` reserves an array or a record that contains `char(n)` as it grows, in conversions from JSON, casts of members and PL/pgSQL's conversion of records.
+The text input of an array already reserved each element.
 
-Test: `BuildLimitsTest.paddingOfAnArrayCountsTowardTheMemoryLimit` and `CopyMemoryTest.binaryArrayReservesItsPadding`.
+Cost: an array whose padded size exceeds the memory limit of a statement, or of a build's row, is refused although the heap might hold it.
+A replay that pads more than 1 MiB in one value aborts. A literal that pads to more than about 1 MiB is checked only when it is evaluated.
+
+Test: `BuildLimitsTest.paddingOfAnArrayCountsTowardTheMemoryLimit`, `paddingOfAParsedArrayCountsTowardTheMemoryLimit` and `CopyMemoryTest.binaryArrayReservesItsPadding`.

@@ -112,6 +112,28 @@ class BuildLimitsTest {
         assertThat(catchError(() -> client.execute(statement)).code()).isEqualTo("54000");
     }
 
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "CREATE INDEX ON documents (count_padded_characters(body))",
+                "SELECT count_padded_characters(body) FROM documents WHERE id = 7",
+                "SELECT cardinality('{%s}'::char(1000000)[])",
+                "ALTER TABLE documents ADD padded char(1000000)[] DEFAULT '{%s}'"
+            })
+    void paddingOfAParsedArrayCountsTowardTheMemoryLimit(String template) {
+        createDocuments(ClusterVersion.SUPPORTED);
+        client.execute("""
+                CREATE FUNCTION count_padded_characters(body text) RETURNS int IMMUTABLE LANGUAGE sql AS $$
+                SELECT cardinality(padded)
+                FROM jsonb_to_record(jsonb_build_object('padded', string_to_array(body, NULL))) AS r(padded char(1000000)[]) $$""");
+        other.run("UPDATE documents SET body = repeat('x', 100000) WHERE id = 7");
+        cluster.settle();
+        // Each array has a padded size of 100 GB, so the check must precede its completion.
+        String statement = template.replace("%s", "a,".repeat(100_000) + "a");
+
+        assertThat(catchError(() -> client.execute(statement)).code()).isEqualTo("54000");
+    }
+
     @Test
     void lateRowThatNoHeapHoldsIsRefusedAtVersion5() {
         createDocuments(5);

@@ -87,7 +87,8 @@ record Literals(Analyzer analyzer) {
     }
 
     private ConstantContext createContext(String text) {
-        return analyzer.budget.createFoldingContext(text.length() * VALUE_BYTES_PER_CHARACTER);
+        ConstantContext context = analyzer.budget.createFoldingContext(text.length() * VALUE_BYTES_PER_CHARACTER);
+        return analyzer.catalog.hasVersion5Semantics() ? context : context.withPaddingLimit();
     }
 
     private BoundExpression createConstant(String text, SqlType type, Object value) {

@@ -625,7 +625,7 @@ public final class Execution extends ForwardingContext implements CatalogContext
 
     @Override
     public void reservePadding(long byteCount) {
-        if (!isReplay && !catalog.hasVersion5Semantics()) {
+        if (!catalog.hasVersion5Semantics()) {
             reserveResult(byteCount);
         }
     }

@@ -60,7 +60,7 @@ public final class ConstantContext implements FunctionContext {
 
     @Override
     public void reservePadding(long byteCount) {
-        if (limitsPadding && !isReplay()) {
+        if (limitsPadding) {
             reserveResult(byteCount);
         }
     }

@@ -6,6 +6,7 @@ import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
 import dev.ordo.sql.type.Json;
 import dev.ordo.sql.type.Jsonb;
+import dev.ordo.sql.type.PaddingCounter;
 import dev.ordo.sql.type.SqlType;
 import dev.ordo.sql.type.TextFormat;
 import dev.ordo.sql.type.TypeKind;
@@ -131,11 +132,12 @@ public final class JsonRecords {
                     "cannot convert a JSON " + Json.getTypeName(node) + " to a record");
         }
         List<@Nullable Object> fields = new ArrayList<>();
+        PaddingCounter padding = new PaddingCounter(shape, context);
         for (SqlType.Field field : shape.fields()) {
-            fields.add(
+            fields.add(padding.countMember(
                     base == null || members.containsKey(field.name())
                             ? toValue(members.get(field.name()), field.type(), context)
-                            : Values.asList(base).get(fields.size()));
+                            : Values.asList(base).get(fields.size())));
         }
         return fields;
     }
@@ -150,7 +152,8 @@ public final class JsonRecords {
                 throw SqlException.unsupported("a multidimensional array");
             }
             List<@Nullable Object> values = new ArrayList<>();
-            elements.forEach(element -> values.add(toValue(element, type.elementType(), context)));
+            PaddingCounter padding = new PaddingCounter(type, context);
+            elements.forEach(element -> values.add(padding.countMember(toValue(element, type.elementType(), context))));
             return values;
         }
         if (!type.fields().isEmpty()) {

@@ -9,6 +9,7 @@ import dev.ordo.sql.trace.TracedValue;
 import dev.ordo.sql.type.Cast;
 import dev.ordo.sql.type.CastContext;
 import dev.ordo.sql.type.Casts;
+import dev.ordo.sql.type.PaddingCounter;
 import dev.ordo.sql.type.SqlType;
 import dev.ordo.sql.type.TextFormat;
 import dev.ordo.sql.type.TypeKind;
@@ -96,8 +97,9 @@ record TypedValue(SqlType type, @Nullable Object tracedValue) {
                 throw SqlException.unsupported("converting " + UNKNOWN_FIELDS);
             }
             List<@Nullable Object> fields = new ArrayList<>();
+            PaddingCounter padding = new PaddingCounter(target, execution);
             for (SqlType.Field field : target.fields()) {
-                fields.add(record.getField(fields.size()).convert(field.type(), execution));
+                fields.add(padding.countMember(record.getField(fields.size()).convert(field.type(), execution)));
             }
             return fields;
         }

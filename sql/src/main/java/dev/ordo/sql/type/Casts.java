@@ -154,7 +154,7 @@ public final class Casts {
                     ? null
                     : new Conversion(
                             element.context,
-                            element.cast.isIdentity() ? Cast.IDENTITY : mapMembers(List.of(element.cast)));
+                            element.cast.isIdentity() ? Cast.IDENTITY : mapMembers(List.of(element.cast), target));
         }
         if (NUMBER_OIDS.contains(source.oid()) && NUMBER_OIDS.contains(target.oid())) {
             boolean isWidening = NUMBER_OIDS.indexOf(source.oid()) < NUMBER_OIDS.indexOf(target.oid());
@@ -177,19 +177,21 @@ public final class Casts {
             }
             casts.add(cast);
         }
-        return new Conversion(IMPLICIT, casts.stream().allMatch(Cast::isIdentity) ? Cast.IDENTITY : mapMembers(casts));
+        return new Conversion(
+                IMPLICIT, casts.stream().allMatch(Cast::isIdentity) ? Cast.IDENTITY : mapMembers(casts, target));
     }
 
     /** Applies {@code casts} to the members by index; the last one repeats. */
-    private static Cast mapMembers(List<Cast> casts) {
+    private static Cast mapMembers(List<Cast> casts, SqlType target) {
         return (value, context) -> {
             List<@Nullable Object> members = new ArrayList<>();
+            PaddingCounter padding = new PaddingCounter(target, context);
             for (Object member : Values.asList(value)) {
-                members.add(
+                members.add(padding.countMember(
                         member == null
                                 ? null
                                 : casts.get(Math.min(members.size(), casts.size() - 1))
-                                        .apply(member, context));
+                                        .apply(member, context)));
             }
             return members;
         };

@@ -45,7 +45,7 @@ public interface ValueContext {
         Values.checkMemory(byteCount);
     }
 
-    /** As {@link #reserveResult}, for an array of {@code char(n)}. Replay charges that as a cost, and cluster version 5 not at all. */
+    /** As {@link #reserveResult}, for an array or a record that contains {@code char(n)}. Cluster version 5 does not limit that. */
     default void reservePadding(long byteCount) {
         reserveResult(byteCount);
     }
