@@ -7,6 +7,7 @@ import dev.ordo.sql.ResultColumn;
 import dev.ordo.sql.codec.WireFormat;
 import dev.ordo.sql.error.SqlException;
 import dev.ordo.sql.error.SqlState;
+import dev.ordo.sql.type.TypeKind;
 import dev.ordo.sql.type.ValueContext;
 import java.nio.ByteBuffer;
 import java.nio.charset.CharacterCodingException;
@@ -66,8 +67,8 @@ public final class CopyRowDecoder {
             throw addLineContext(e);
         }
         long rowBytes = 0;
-        for (int length : reader.fieldLengths) {
-            rowBytes += Math.max(length, 0);
+        for (int index = 0; index < columns.size(); index++) {
+            rowBytes += estimateValueBytes(index);
         }
         context.reserveResult(ROW_COPY_COUNT * rowBytes);
         @Nullable Object[] row = new Object[columns.size()];
@@ -93,6 +94,17 @@ public final class CopyRowDecoder {
     public SqlException addLineContext(SqlException error) {
         return error.withContext((error.context() == null ? "" : error.context() + "\n")
                 + "COPY %s, line %d".formatted(tableName, reader.lineNumber));
+    }
+
+    /** Returns the length of the field at index, or half of it for a bytea in hexadecimal format. */
+    private int estimateValueBytes(int index) {
+        int length = Math.max(reader.fieldLengths[index], 0);
+        if (length < 2 || options.isBinary() || columns.get(index).type().kind() != TypeKind.BYTEA) {
+            return length;
+        }
+        byte[] bytes = reader.getFieldBytes();
+        int start = reader.fieldStarts[index];
+        return bytes[start] == '\\' && bytes[start + 1] == 'x' ? length / 2 : length;
     }
 
     private Object decodeField(int index, ValueContext context) {

@@ -43,6 +43,18 @@ class CopyMemoryTest extends ServerFixture {
     }
 
     @Test
+    void hexadecimalFieldReservesTheCopiesOfItsValue() throws IOException {
+        client.queryRows("CREATE TABLE files (content bytea)");
+        server.engine.limitMemory(36 << 20);
+        client.add('Q', "COPY files FROM STDIN").readUntil("G");
+
+        assertThat(client.copyData("\\\\x" + "61".repeat(2_000_000) + "\n")
+                        .add('c')
+                        .readUntilReady())
+                .startsWith("C:COPY 1");
+    }
+
+    @Test
     void wideOutputRowReservesTheBuffersOfItsEncoder() throws IOException {
         client.queryRows("CREATE TABLE notes (body text); INSERT INTO notes VALUES (repeat('x', 3000000))");
         String query = "SELECT body FROM notes, generate_series(1, 3)";
