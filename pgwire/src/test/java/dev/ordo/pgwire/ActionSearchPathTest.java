@@ -91,6 +91,17 @@ class ActionSearchPathTest extends ServerFixture {
         assertThat(client.query("SELECT delete_seat(); TABLE own.history")).contains("D:1");
     }
 
+    @Test
+    void triggerWithItsOwnPathRunsAsTheOwnerBesideANamesake() throws IOException {
+        createHistoryTrigger("SET search_path = public", "INSERT INTO history VALUES (1)");
+
+        assertThat(client.query("DELETE FROM seats WHERE id = 1")).contains("C:DELETE 1");
+        assertThat(
+                        client.query(
+                                "RESET ROLE; SELECT tableoid::regclass FROM public.history UNION ALL SELECT tableoid::regclass FROM own.history"))
+                .contains("D:public.history", "C:SELECT 1");
+    }
+
     @ParameterizedTest
     @ValueSource(
             strings = {

@@ -243,7 +243,7 @@ public final class ReachableRoutines {
     }
 
     /**
-     * Returns the names that routines visibly resolve through a search path. A qualified name in a string counts if any of them can
+     * Returns the names that routines visibly resolve through their caller's search path. A qualified name in a string counts if any of them can
      * build a statement from its parts.
      */
     static Set<String> listSearchedNames(List<Routine> routines, Catalog catalog) {
@@ -251,6 +251,9 @@ public final class ReachableRoutines {
                 routines.stream().anyMatch(routine -> listWords(routine.body()).contains("execute"));
         Set<String> names = new HashSet<>();
         for (Routine routine : routines) {
+            if (routine.searchPath() != null) {
+                continue;
+            }
             List<Token> tokens = listTokens(routine);
             for (int index = 0; index < tokens.size(); index++) {
                 String text = tokens.get(index).text();
