@@ -22,6 +22,7 @@
 - [A replica that copies from a site of 0.4.0 keeps a needless backup](replica-keeps-store-beside-earlier-donor.md)
 - [A restart beside an absent voter stops commits for 10 s](restart-beside-absent-voter-stalls-commits.md)
 - [A restarted site answers late after it reports ready](restarted-site-loses-lease.md)
+- [A restore omits a view that groups by the primary key of a partitioned table](restore-omits-view-grouped-by-partitioned-key.md)
 - [A restored index used the built-in `unaccent` in place of the user's](restored-index-uses-builtin-function.md)
 - [A restored memory snapshot of a stopped site skips the wait for absent voters](memory-snapshot-skips-the-wait.md)
 - [A sale that yields to a short batch aborts its competitors, or fails itself](yielding-sale-aborts-competitors.md)
@@ -40,6 +41,7 @@
 - [Debezium's incremental snapshot fails on a hot row](debezium-incremental-snapshot-is-empty.md)
 - [Loading a table and attaching it to a published parent gets 54000](load-and-attach-is-refused-beside-slot.md)
 - [One large message on slow links ends leases](large-message-on-slow-links-ends-leases.md)
+- [One old call, long or cheap, disabled the limit for a later burst](old-call-disables-costly-update-limit.md)
 - [The finalization changed a call in a partition key](finalization-changes-call-in-partition-key.md)
 - [The finalization from 0.3.0 stops all commits on a large schema](finalization-stalls-large-schema.md)
 - [The first queue after a deep fall of the bandwidth outlasts the deadline](deep-link-cap-outlasts-the-deadline.md)
@@ -125,6 +127,7 @@
 - [A call that wrote only in replay committed without its request id](request-id-omitted-from-replayed-call.md)
 - [A cap of all links in two steps ends leases](link-cap-in-two-steps.md)
 - [A capitalized CSV header in another order swapped columns](import-swaps-columns-under-capitalized-header.md)
+- [A cascade ran as its caller although its trigger function had its own search_path](own-search-path-demotes-cascade.md)
 - [A cascade ran without a search path](error-cascade-runs-without-search-path.md)
 - [A cast to `char(n)[]` ended a site, and in a build all sites](padded-array-cast-crashes-sites.md)
 - [A cast to regclass found the index of an unfinished schema change](regclass-cast-finds-unfinished-index.md)
@@ -264,6 +267,7 @@
 - [A new enum label failed a staged COPY](staged-copy-fails-beside-new-enum-label.md)
 - [A new partition's rows were not streamed if its parent was published meanwhile](new-partition-beside-publication-is-not-streamed.md)
 - [A non-ASCII ORDO_PASSWORD was replaced in the C locale](init-replaces-non-ascii-password.md)
+- [A parallel restore of large `bytea` values got 53200](parallel-restore-of-bytea-is-refused.md)
 - [A parameter could not have a type that its transaction had created](parameter-of-new-type-fails.md)
 - [A parameter in the predicate of ON CONFLICT got 42P10](parameter-in-conflict-predicate.md)
 - [A parameter with two uses took the first type](accepted-parameter-with-inconsistent-types.md)
@@ -458,6 +462,7 @@
 - [A table's expressions ignored the search path](rows-definition-ignores-search-path.md)
 - [A takeover stalled a site with a slow disk, whose lock requests answered late](takeover-stalls-site-with-slow-disk.md)
 - [A terminated pipeline got a 40003 without a request id](pipelined-unknown-outcome-lacks-request-id.md)
+- [A test no longer detected a limit on a transaction that has written](refusal-test-missed-open-writers.md)
 - [A text literal made a restore lose a generated column or a view](text-literal-breaks-restore.md)
 - [A torn sector loses a commit](damaged-sector-loses-commit.md)
 - [A transaction left its imported snapshot](imported-snapshot-moves.md)
@@ -588,6 +593,7 @@
 - [Beside a dead voter, updates filled a needed disk and stopped the order](absent-voter-counts-as-free-disk.md)
 - [Beside a dropped table, a subscriber filled the wrong column](unrelated-drop-fills-wrong-column.md)
 - [Beside a dropped table, a subscriber stored the wrong enum label](unrelated-drop-stores-wrong-label.md)
+- [Beside a few cheap updates, a batch job got 53000 at each start](cheap-updates-refuse-batch-job.md)
 - [Beside an overloading job, cheap updates got 53000](job-backlog-refuses-cheap-updates.md)
 - [BETWEEN, IN, OFFSET, DISTINCT and MATERIALIZED evaluated other rows](volatile-evaluation-counts.md)
 - [Builds waited forever while a majority of the voters worked](build-counts-standbys-as-voters.md)
@@ -698,7 +704,6 @@
 - [One failed fsync of the MANIFEST left a store that could not be opened](failed-manifest-fsync-destroys-store.md)
 - [One fast clock ended a point-in-time restore early](fast-clock-ends-restore-early.md)
 - [One large row stops a replica behind a slow link](large-row-stops-replica.md)
-- [One old call, long or cheap, disabled the limit for a later burst](old-call-disables-costly-update-limit.md)
 - [One query over wide rows ended a site with a small heap](query-of-wide-rows-exhausts-small-heap.md)
 - [One read error of the log left a gap in the archive](log-read-error-leaves-archive-gap.md)
 - [One replica's full disk aborted every migration](full-replica-aborts-migrations.md)
@@ -797,6 +802,7 @@
 - [The previous definitions of a transaction exhausted a sender's heap](previous-definitions-exhaust-heap.md)
 - [The replacement of passwords broke two kinds of routine](password-rewrite-refuses-valid-routine.md)
 - [The result of a failed or rolled-back build is not certified](undone-build-escapes-certification.md)
+- [The start of a batch job with 3 connections gave 53000 to updates of 150 ms](starting-job-refuses-costly-updates.md)
 - [The stream omitted the changes of a table that their transaction drops](dropped-table-omits-earlier-changes.md)
 - [The upgrade from 0.1.0 forgot request ids and locks](upgrade-forgets-ids-and-locks.md)
 - [The upgrade kept an index whose quoted body calls a corrected function](upgrade-misses-corrected-call.md)

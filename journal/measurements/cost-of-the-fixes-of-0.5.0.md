@@ -60,3 +60,22 @@ Reads failed in all three runs with the fixes, and in one without them. The gene
 Three sites and the generator on five cores of a busy machine show the same with both builds, at 4,000 updates and 120,000 reads a second. No read got an error, no update failed, and no site warned of its lease.
 In two alternating runs, e16199f4 answered 90,000 and 102,000 reads a second, and the build with the fixes 90,000 and 82,000. That machine was too noisy to compare those rates.
 That the reads of nine sites failed for the same reason is inferred.
+
+## With the checks of views in the outbox
+
+The same method. Every run passed `ordo bench check`. The first run of e16199f4 had a steal of 2.1 cores, and the others at most 0.4.
+
+| | e16199f4 | 2e8245b2 |
+| --- | --- | --- |
+| **20,000 updates/s and 200,000 reads/s** | | |
+| Cores of all sites | 16.25, 16.83, 16.65 | 17.44, 16.86, 17.02 |
+| Update p50, ms | 204, 158, 148 | 189, 149, 155 |
+| Update p99, ms | Infinite (6,609 failed), 282, 206 | 327, 213, 242 |
+| Read p50, ms | 4,604, 1,109, 297 | 4,057, 111, 597 |
+| Failed reads | 279,417, 0, 0 | 207,439, 0, 0 |
+| The apply threads, µs a request | 4.0, 4.0, 4.0 | 4.6, 4.4, 4.4 |
+| **4,000 checkouts/s** | | |
+| Cores of all sites | 13.42, 12.17, 12.67 | 13.18, 13.73, 13.10 |
+| p99, ms | 147.6, 135.2, 135.2 | 134.8, 135.9, 135.7 |
+
+By the medians, the peak takes 2% more CPU time, the checkouts 4% more, and the apply threads 10% more. Reads failed in one run of each build, and no run printed an error.

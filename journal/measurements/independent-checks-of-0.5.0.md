@@ -77,3 +77,21 @@ At eabc6bfb, that checker recorded 41,807 attempts under 63 faults, on 8 cores b
 It had 3,263,588 attempts, and three view changes with transactions in flight. At connected sites, the longest answer took 2,367 ms, and the longest stall 1,006 ms.
 
 A last test of the fixes, at 9b2b03a5, found five bugs. The worst, a regression that exhausted the heap with 8,400 tables, is fixed; that fix had no independent test.
+
+## The fourth set of tests
+
+| Part | Commit | Finds | The worst |
+| --- | --- | --- | --- |
+| Core | d8342b12 | 3 | A load beside locked exclusion keys stalled all sites |
+| Clients and connectors, without pgjdbc, pools or Debezium | d8342b12 | 7 | A cast to `char(n)[]` in a build ended all sites |
+| Operator's tools, with an upgrade, a rollback and over 25 restores | d8342b12 | 7 | The finalization emptied an exclusion constraint, which then accepted overlaps |
+| Fixes of privileges and request results | ff5b9587 | 4 | A nested cascade changed the guarded search path |
+| Fixes of SQL and of the upgrade | ff5b9587 | 4 | A fix let a restored unique index accept duplicates |
+| Fixes of recovery, membership and exclusion locks | 5a1307f1 | 2 | An outvoted replica on a full disk came back with its wrong row |
+| Fixes of admission and of the outbox | 5e574278 | 3 | A fix refused batch jobs. Another had weakened a test |
+| Fixes of dumps, COPY and padding | To 4310b21f | 3 | Padding through JSON still ended all sites |
+| Later fixes of locks and referential actions | To 88b00d9f | 2 | A cascade got 42501 although its trigger had its own path |
+
+None found a lost commit. At d8342b12, the extended checker ran with production's compiler flags, and had 32,000 to 40,000 transactions in flight in a view change, on hot rows and in a rejoin of 200 MB.
+It covered 196 promises, and its two violations were its own errors. A second run with the default flags had one violation, which coincides with a step that turns replay off, and its rejoin had too few transactions in flight.
+A further run of 819,000 pipelined transactions under 12 faults had 33 answers after 3 s. The three that were examined followed a total power loss on saturated cores.
