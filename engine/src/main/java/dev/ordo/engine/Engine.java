@@ -143,6 +143,11 @@ public final class Engine implements AutoCloseable {
                 0);
     }
 
+    /** Returns whether {@link #close} has taken effect. It then cancels builds, even one that {@link #applyEntry} is committing. */
+    public boolean isClosed() {
+        return isClosed;
+    }
+
     /** Prepares a shutdown, once the sessions have ended. */
     public void detachClients() {
         site.scheduler.schedule(site.attachments::detachAllClients, 0);

@@ -20,6 +20,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -303,7 +304,20 @@ final class ApplyPipeline implements DeliveryListener, AutoCloseable {
                 if (unpublishedEntries.isEmpty()) {
                     publishDeadlineNanos = System.nanoTime() + PUBLISH_INTERVAL_NANOS;
                 }
-                String obstacle = tryApplyEntry(slot);
+                String obstacle;
+                try {
+                    obstacle = tryApplyEntry(slot);
+                } catch (CancellationException cancellation) {
+                    if (!engine.isClosed()) {
+                        throw cancellation;
+                    }
+                    // Nothing may be published from here on. The store discards the open entry when it closes.
+                    progress = null;
+                    LOGGER.info(
+                            "The shutdown has canceled the entry with seqno={}",
+                            slot.entry().seqno());
+                    return;
+                }
                 if (obstacle != null) {
                     progress = null;
                     LOGGER.warn("This site must copy another's rows: {}", obstacle);
@@ -388,6 +402,9 @@ final class ApplyPipeline implements DeliveryListener, AutoCloseable {
         } catch (BuildMemoryException shortage) {
             return shortage.getMessage() + HEAP_ADVICE;
         } catch (RuntimeException | Error failure) {
+            if (failure instanceof CancellationException && engine.isClosed()) {
+                throw failure;
+            }
             if (failure instanceof UndecidableEntryException
                     && donorSeqno.getAsLong() >= slot.entry().seqno()) {
                 return "only an earlier release can decide the entry with seqno="

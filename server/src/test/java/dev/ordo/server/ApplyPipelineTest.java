@@ -29,6 +29,7 @@ import dev.ordo.storage.Cursor;
 import dev.ordo.storage.MemoryStore;
 import dev.ordo.storage.StorageException;
 import dev.ordo.storage.Store;
+import dev.ordo.storage.StoreWriter;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.ref.WeakReference;
@@ -38,6 +39,8 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -61,6 +64,8 @@ class ApplyPipelineTest {
     private volatile long donorSeqno;
     private volatile Duration publicationDelay = Duration.ZERO;
     private volatile boolean hasStoreFailed;
+    private volatile Runnable entryStartHook = () -> {};
+    private Engine engine;
     private int clusterVersion = ClusterVersion.SUPPORTED;
     private MemoryStore store;
     private ApplyPipeline pipeline;
@@ -103,7 +108,19 @@ class ApplyPipelineTest {
         random.nextBytes(command);
         payload = MessageCodec.encodeBatch(1, MessageCodec.encodeMessage(new Message.Command(command)));
         Cluster cluster = Reflection.newProxy(Cluster.class, (_, _, _) -> null);
-        Engine engine = new Engine(new EngineConfig(1, 0, true, false), store, cluster, scheduler, random, List.of());
+        StoreWriter writer = store.getWriter();
+        StoreWriter hookedWriter = Reflection.newProxy(StoreWriter.class, (_, method, arguments) -> {
+            Object result = method.invoke(writer, arguments);
+            if (method.getName().equals("beginEntry")) {
+                entryStartHook.run();
+            }
+            return result;
+        });
+        Store hookedStore = Reflection.newProxy(
+                Store.class,
+                (_, method, arguments) ->
+                        method.getName().equals("getWriter") ? hookedWriter : method.invoke(store, arguments));
+        engine = new Engine(new EngineConfig(1, 0, true, false), hookedStore, cluster, scheduler, random, List.of());
         Store failingStore = Reflection.newProxy(Store.class, (_, method, arguments) -> {
             if (hasStoreFailed && method.getName().equals("getWriter")) {
                 throw new StorageException("the store has failed");
@@ -274,6 +291,51 @@ class ApplyPipelineTest {
         assertThat(failures.removeFirst()).isInstanceOf(StorageException.class);
         assertThat(store.getPublishedSeqno()).isEqualTo(3);
         pipeline.close();
+    }
+
+    @Test
+    void abandonsAnEntryThatTheShutdownCancels() {
+        failEntry(true, new CancellationException());
+        assertThat(failures).isEmpty();
+        assertThat(transferReasons).isEmpty();
+    }
+
+    @Test
+    void reportsACancellationWithoutAShutdown() {
+        failEntry(false, new CancellationException());
+        assertThat(failures.removeFirst()).isInstanceOf(CancellationException.class);
+        assertThat(skip.failedEntry.getSeqno()).isEqualTo(3);
+    }
+
+    @Test
+    void reportsAnotherFailureDuringAShutdown() {
+        failEntry(true, new IllegalStateException());
+        assertThat(failures.removeFirst()).isInstanceOf(IllegalStateException.class);
+        assertThat(skip.failedEntry.getSeqno()).isEqualTo(3);
+    }
+
+    /** Throws failure within the entry with seqno 3, and checks that neither it nor its successor is published. */
+    private void failEntry(boolean closesEngine, RuntimeException failure) {
+        pipeline.deliverUniform(2);
+        waitForPublication(2);
+        CompletableFuture<Boolean> entryStarted = new CompletableFuture<>();
+        entryStartHook = () -> {
+            entryStartHook = () -> {};
+            if (closesEngine) {
+                engine.close();
+                scheduler.close(); // Runs the task that cancels the builds.
+            }
+            entryStarted.complete(true);
+            throw failure;
+        };
+        payload = BARRIER_PAYLOAD;
+        deliverPayloads(3, 4);
+        pipeline.deliverUniform(4);
+        pipeline.flush();
+        entryStarted.join();
+        flushFor(Duration.ofMillis(100));
+        pipeline.close();
+        assertThat(store.getPublishedSeqno()).isEqualTo(2);
     }
 
     @Test
