@@ -404,6 +404,7 @@
 - [A session's thread could change the queues of visibility waiters](visibility-waiters-race.md)
 - [A setval beside two updates stopped a subscriber](change-stream-order-stops-subscriber.md)
 - [A short query with large values got XX000](short-query-with-large-values-gets-xx000.md)
+- [A shutdown during the commit of a build ended the site with exit code 70](shutdown-during-build-commit-exited-as-failure.md)
 - [A silent survivor counts as consenting to a forced recovery](silent-survivor-consents-to-recovery.md)
 - [A site served its diverged state after an internal error in replay](local-replay-error-serves-diverged-state.md)
 - [A site that catches up on large rows exhausts its heap](large-rows-backlog-check.md)

@@ -91,6 +91,7 @@ A last test of the fixes, at 9b2b03a5, found five bugs. The worst, a regression 
 | Fixes of admission and of the outbox | 5e574278 | 3 | A fix refused batch jobs. Another had weakened a test |
 | Fixes of dumps, COPY and padding | To 4310b21f | 3 | Padding through JSON still ended all sites |
 | Later fixes of locks and referential actions | To 88b00d9f | 2 | A cascade got 42501 although its trigger had its own path |
+| Later fixes of padding and admission | b970b386 | 1 | An array constructor's padding still ended a site |
 
 None found a lost commit. At d8342b12, the extended checker ran with production's compiler flags, and had 32,000 to 40,000 transactions in flight in a view change, on hot rows and in a rejoin of 200 MB.
 It covered 196 promises, and its two violations were its own errors. A second run with the default flags had one violation, which coincides with a step that turns replay off, and its rejoin had too few transactions in flight.

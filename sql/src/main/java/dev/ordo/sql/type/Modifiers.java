@@ -11,6 +11,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Enforces type modifiers: the length of strings and the precision of numerics and times. */
 public final class Modifiers {
+    private static final int MAX_UNCHARGED_PADDING = 4096;
+
     private Modifiers() {}
 
     /** Fits {@code value} to the modifier of {@code type}. Only an explicit cast truncates a string that is too long. */
@@ -46,6 +48,11 @@ public final class Modifiers {
                     Values.asList(value).stream().filter(Objects::nonNull).count()
                             * type.elementType().precision());
         }
+    }
+
+    /** Returns whether type is {@code char(n)} with an n so large that its values must count toward the memory limits. */
+    public static boolean hasWidePadding(SqlType type) {
+        return type.kind() == TypeKind.PADDED_TEXT && type.modifier() >= 0 && type.precision() > MAX_UNCHARGED_PADDING;
     }
 
     public static boolean isPaddedArray(SqlType type) {

@@ -1,5 +1,7 @@
 package dev.ordo.sql.executor.expression;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.ordo.sql.codec.KeyCodec;
 import dev.ordo.sql.executor.Frame;
 import dev.ordo.sql.executor.MemoryAccount;
@@ -11,6 +13,7 @@ import dev.ordo.sql.type.Cast;
 import dev.ordo.sql.type.CastContext;
 import dev.ordo.sql.type.Casts;
 import dev.ordo.sql.type.DateTimes;
+import dev.ordo.sql.type.Modifiers;
 import dev.ordo.sql.type.SqlTimeZone;
 import dev.ordo.sql.type.SqlType;
 import dev.ordo.sql.type.TypeKind;
@@ -257,6 +260,7 @@ public final class SpecialFormExpression extends Scalar {
     public static Scalar createCast(Scalar operand, SqlType target, Cast cast, CastContext castContext) {
         SqlType source = operand.getType();
         boolean parsesInterval = Casts.parsesInterval(source, target);
+        boolean hasWidePadding = Modifiers.hasWidePadding(target);
         Supplier<@Nullable TracedOperator> operator =
                 TracedOperator.memoize(() -> TracedOperator.findCast(source, target, castContext));
         return create("::" + target, target, List.of(operand), (operands, frame) -> {
@@ -269,9 +273,15 @@ public final class SpecialFormExpression extends Scalar {
                 return TracedValue.guard(tracedValue);
             }
             ValueCosts.chargeCast(value, source, target, frame.execution);
-            return tracedValue instanceof TracedValue traced
+            Object result = tracedValue instanceof TracedValue traced
                     ? traced.applyCast(cast, operator, frame.execution)
                     : cast.apply(value, frame.execution);
+            if (hasWidePadding
+                    && result != null
+                    && !frame.execution.getCatalog().hasVersion5Semantics()) {
+                frame.execution.chargeTransientValue(requireNonNull(TracedValue.unwrap(result)));
+            }
+            return result;
         });
     }
 

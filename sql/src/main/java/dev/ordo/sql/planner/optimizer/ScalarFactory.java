@@ -12,6 +12,7 @@ import dev.ordo.sql.replay.ValueCosts;
 import dev.ordo.sql.type.Cast;
 import dev.ordo.sql.type.CastContext;
 import dev.ordo.sql.type.Casts;
+import dev.ordo.sql.type.Modifiers;
 import dev.ordo.sql.type.SqlType;
 import dev.ordo.sql.type.Types;
 import dev.ordo.sql.type.Values;
@@ -54,7 +55,9 @@ public final class ScalarFactory {
                     : share(value, record -> castFields(record, target, castContext));
         }
         Cast cast = Casts.resolve(source, target, castContext);
-        if (value instanceof Scalar.Constant constant) {
+        // Neither the plan nor its execution retains such a result.
+        boolean isWide = Modifiers.hasWidePadding(target) && !context.catalog.hasVersion5Semantics();
+        if (value instanceof Scalar.Constant constant && !isWide) {
             Scalar folded = foldCast(constant, target, cast);
             if (folded != null) {
                 return folded;
@@ -66,7 +69,8 @@ public final class ScalarFactory {
         }
         context.isImmutable &= Casts.isImmutable(source, target);
         context.parsesInterval |= Casts.parsesInterval(source, target);
-        return evaluateOnce(SpecialFormExpression.createCast(value, target, cast, castContext));
+        Scalar result = SpecialFormExpression.createCast(value, target, cast, castContext);
+        return isWide ? result : evaluateOnce(result);
     }
 
     private Scalar castFields(Scalar record, SqlType target, CastContext castContext) {
