@@ -30,6 +30,9 @@ public final class ScalarFactory {
     /** Larger results of constant expressions are computed at run time, which keeps cached plans small. */
     private static final int MAX_FOLDED_BYTES = 4096;
 
+    /** The charge for a planning step covers a folded cast that grows its constant by up to this size. */
+    private static final int MAX_UNCHARGED_GROWTH_BYTES = 128;
+
     /** Folding stops once it has discarded results of this total size, which bounds the time of planning. */
     private static final int MAX_DISCARDED_BYTES = 1 << 20;
 
@@ -95,18 +98,22 @@ public final class ScalarFactory {
             return null;
         }
         ConstantContext constants = context.budget.createFoldingContext(0);
+        Object result;
         try {
             if (!cast.isIdentity()) {
                 constants.chargeBudget(WorkBudget.estimateWork(value));
             }
             ValueCosts.chargeCast(value, constant.getType(), target, constants);
-            return new Scalar.Constant(
-                    target,
-                    cast.apply(
-                            value, context.catalog.hasVersion5Semantics() ? constants : constants.withPaddingLimit()));
+            result = cast.apply(
+                    value, context.catalog.hasVersion5Semantics() ? constants : constants.withPaddingLimit());
         } catch (SqlException _) {
             return null;
         }
+        if (!context.catalog.hasVersion5Semantics()
+                && Values.estimateSize(result) > Values.estimateSize(value) + MAX_UNCHARGED_GROWTH_BYTES) {
+            context.budget.chargeValue(result);
+        }
+        return new Scalar.Constant(target, result);
     }
 
     private static boolean dependsOnStyles(@Nullable Object value, SqlType target) {
