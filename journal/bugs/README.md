@@ -7,6 +7,7 @@
 - [A bridge that has just restarted stalls the sites behind it](restarted-bridge.md)
 - [A caller's trigger in a nested cascade changed search_path unseen](nested-action-changes-guarded-path.md)
 - [A cast of a float to text ignores extra_float_digits](float-cast-ignores-extra-float-digits.md)
+- [A cast to `char(n)[]` ended a site, and in a build all sites](padded-array-cast-crashes-sites.md)
 - [A change of an enum or a role aborts transactions that do not use it](enum-or-role-change-aborts-unrelated-transactions.md)
 - [A computed pattern keeps a migration from committing](costly-pattern-keeps-migration-from-committing.md)
 - [A constant that a routine turns into a password is stored](constant-for-a-password-is-stored.md)
@@ -129,7 +130,6 @@
 - [A capitalized CSV header in another order swapped columns](import-swaps-columns-under-capitalized-header.md)
 - [A cascade ran as its caller although its trigger function had its own search_path](own-search-path-demotes-cascade.md)
 - [A cascade ran without a search path](error-cascade-runs-without-search-path.md)
-- [A cast to `char(n)[]` ended a site, and in a build all sites](padded-array-cast-crashes-sites.md)
 - [A cast to regclass found the index of an unfinished schema change](regclass-cast-finds-unfinished-index.md)
 - [A chained replica drops open requests](chained-replica-drops-requests.md)
 - [A change of partitions passes LOCK TABLE](partition-ddl-passes-table-lock.md)

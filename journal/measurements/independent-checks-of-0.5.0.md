@@ -91,8 +91,12 @@ A last test of the fixes, at 9b2b03a5, found five bugs. The worst, a regression 
 | Fixes of admission and of the outbox | 5e574278 | 3 | A fix refused batch jobs. Another had weakened a test |
 | Fixes of dumps, COPY and padding | To 4310b21f | 3 | Padding through JSON still ended all sites |
 | Later fixes of locks and referential actions | To 88b00d9f | 2 | A cascade got 42501 although its trigger had its own path |
-| Later fixes of padding and admission | b970b386 | 1 | An array constructor's padding still ended a site |
+| Later fixes of padding, admission and shutdowns | To 95eea4e7 | 2 | An array constructor's padding still ended a site |
+| The fix of that padding | 95eea4e7 | 2 | A wide constant matched no partial index |
 
 None found a lost commit. At d8342b12, the extended checker ran with production's compiler flags, and had 32,000 to 40,000 transactions in flight in a view change, on hot rows and in a rejoin of 200 MB.
 It covered 196 promises, and its two violations were its own errors. A second run with the default flags had one violation, which coincides with a step that turns replay off, and its rejoin had too few transactions in flight.
 A further run of 819,000 pipelined transactions under 12 faults had 33 answers after 3 s. The three that were examined followed a total power loss on saturated cores.
+
+At 95eea4e7, that checker ran with production's compiler flags on 8 cores of its own, beside other tests and without steal. It recorded 34,760 attempts under 48 faults, and 327,764 pipelined sales with up to 39,978 in flight
+in those three failures. It covered 195 promises, and found no violation. In its mixed load, the longest answer took 1.8 s, and 2.8 s at a site with a fault.

@@ -569,7 +569,12 @@ public final class Execution extends ForwardingContext implements CatalogContext
     }
 
     public void chargeTransientValue(Object value) {
-        transientBytes += Values.estimateSize(value);
+        raiseTransientBytes(transientBytes + Values.estimateSize(value));
+    }
+
+    /** Makes the values of the current row count as at least byteCount. */
+    public void raiseTransientBytes(long byteCount) {
+        transientBytes = Math.max(transientBytes, byteCount);
         Values.checkMemory(transientBytes);
         reserveValue(0);
     }

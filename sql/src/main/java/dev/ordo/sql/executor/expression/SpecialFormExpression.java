@@ -288,16 +288,33 @@ public final class SpecialFormExpression extends Scalar {
     /** Creates an array or, if type is a record type, a row. */
     public static Scalar createList(SqlType type, List<Scalar> members) {
         boolean isRow = type.kind() == TypeKind.RECORD;
+        boolean hasWideMember = members.stream().anyMatch(member -> Modifiers.hasWidePadding(member.getType()));
         Supplier<@Nullable TracedOperator> operator =
                 TracedOperator.memoize(() -> TracedOperator.findList(type, members.size()));
         return new SpecialFormExpression(
                 isRow ? Kind.ROW : Kind.OTHER, isRow ? "ROW" : "ARRAY", type, members, (operands, frame) -> {
-                    @Nullable Object[] values = frame.evaluateAllTraced(operands);
+                    @Nullable
+                    Object[] values =
+                            hasWideMember && !frame.execution.getCatalog().hasVersion5Semantics()
+                                    ? evaluatePaddedMembers(operands, frame)
+                                    : frame.evaluateAllTraced(operands);
                     MemoryAccount.checkValueSize(values);
                     return isRow
                             ? TracedValue.createRecord(values)
                             : TracedValue.apply(operator, values, elements -> Arrays.asList(elements));
                 });
+    }
+
+    /** A member that calls a routine resets the row's charge, so the constructor reserves its own total. */
+    private static @Nullable Object[] evaluatePaddedMembers(Scalar[] members, Frame frame) {
+        @Nullable Object[] values = new Object[members.length];
+        long byteCount = 0;
+        for (int index = 0; index < members.length; index++) {
+            values[index] = members[index].evaluateTraced(frame);
+            byteCount += Values.estimateSize(TracedValue.unwrap(values[index]));
+            frame.execution.raiseTransientBytes(byteCount);
+        }
+        return values;
     }
 
     public static Scalar createFieldSelection(Scalar record, int fieldIndex) {

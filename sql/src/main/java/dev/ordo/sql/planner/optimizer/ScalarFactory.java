@@ -33,6 +33,9 @@ public final class ScalarFactory {
     /** The charge for a planning step covers a folded cast that grows its constant by up to this size. */
     private static final int MAX_UNCHARGED_GROWTH_BYTES = 128;
 
+    /** Casts to a wide {@code char(n)} are folded until their results exceed this total size. */
+    private static final int MAX_FOLDED_PADDING_BYTES = 1 << 20;
+
     /** Folding stops once it has discarded results of this total size, which bounds the time of planning. */
     private static final int MAX_DISCARDED_BYTES = 1 << 20;
 
@@ -41,6 +44,7 @@ public final class ScalarFactory {
 
     private final PlanningContext context;
     private long discardedBytes;
+    private long foldedPaddingBytes;
 
     ScalarFactory(PlanningContext context) {
         this.context = context;
@@ -58,9 +62,9 @@ public final class ScalarFactory {
                     : share(value, record -> castFields(record, target, castContext));
         }
         Cast cast = Casts.resolve(source, target, castContext);
-        // Neither the plan nor its execution retains such a result.
         boolean isWide = Modifiers.hasWidePadding(target) && !context.catalog.hasVersion5Semantics();
-        if (value instanceof Scalar.Constant constant && !isWide) {
+        if (value instanceof Scalar.Constant constant && (!isWide || foldedPaddingBytes <= MAX_FOLDED_PADDING_BYTES)) {
+            foldedPaddingBytes += isWide ? target.precision() : 0;
             Scalar folded = foldCast(constant, target, cast);
             if (folded != null) {
                 return folded;
@@ -73,7 +77,7 @@ public final class ScalarFactory {
         context.isImmutable &= Casts.isImmutable(source, target);
         context.parsesInterval |= Casts.parsesInterval(source, target);
         Scalar result = SpecialFormExpression.createCast(value, target, cast, castContext);
-        return isWide ? result : evaluateOnce(result);
+        return isWide ? result : evaluateOnce(result); // An execution would retain each cached result.
     }
 
     private Scalar castFields(Scalar record, SqlType target, CastContext castContext) {
