@@ -1,6 +1,6 @@
 # A cast to `char(n)[]` ended a site, and in a build all sites
 
-Status: fixed from cluster version 6. Open for hundreds of arguments that each call a routine
+Status: fixed from cluster version 6. Open for a row of many large values with routine calls between them
 
 Found by the independent test of clients. Release 0.4.0 has it.
 
@@ -16,15 +16,16 @@ The first fix was incomplete: the independent test of dumps ended sites at b9927
 The text input of an array already reserved each element.
 
 The second fix was incomplete too: the independent test of padding at b970b386 ended sites with `ARRAY[...]::char(n)[]` and `VALUES`, which cast each member alone.
-A cast to a `char(n)` with n above 4,096 now counts toward its row's memory, as a function's large result does, and is not cached. A plan folds such casts up to 1 MiB in all,
-and reserves each folded cast that has grown, since 150,000 constants of `char(4096)` also ended a site. A constructor sums its wide members, because a routine's call resets the row's charge.
+A cast to a `char(n)` with n above 4,096 now counts toward its row's memory, as a function's large result does. A plan
+reserves each folded cast that has grown, since 150,000 constants of `char(4096)` also ended a site. A constructor sums its wide members, because a routine's call resets the row's charge.
 
-Failed attempt: folding no wide cast. The independent test of padding at 95eea4e7 showed that such a constant then matched no partial index in `ON CONFLICT`.
+Failed attempts: folding no wide cast, and folding only the first 1 MiB of them. The independent tests of padding at 95eea4e7 and 242b891c showed that such a constant then matched no partial index in `ON CONFLICT`.
 
-Still open: that reset also hides the wide values in other lists, such as a function's arguments. A fix needs each list to sum its members. Below cluster version 6, all of these crashes remain.
+Still open: that reset also hides the large values of a select list or of a call's arguments, and the results of `rpad` in a constructor. It ends the statement's site, as in 0.4.0.
+A fix has to restore the row's charge after each call, which can refuse rows whose values are garbage by then. None was built. Below cluster version 6, all of these crashes remain.
 
 Cost: an array whose padded size exceeds the memory limit of a statement, or of a build's row, is refused although the heap might hold it.
 A replay that pads more than 1 MiB in one value aborts. A literal that pads to more than about 1 MiB is checked only when it is evaluated.
-Beyond that 1 MiB, a wide constant is padded for each row, and matches no partial index.
+A plan counts each padded constant twice: with a `memory.budget` of 1200MB, 20,000 constants of `char(4000)` pass, and 35,000 get 53200.
 
 Test: `PaddingMemoryTest`, where `argumentsThatCallARoutineAreReserved` is expected to fail; `BuildLimitsTest.paddingOfAnArrayCountsTowardTheMemoryLimit`, `paddingOfAParsedArrayCountsTowardTheMemoryLimit`, `paddingOfConstructorMembersCountsTowardTheMemoryLimit` and `CopyMemoryTest.binaryArrayReservesItsPadding`.

@@ -138,10 +138,9 @@ class BuildLimitsTest {
     @ValueSource(
             strings = {
                 "CREATE INDEX ON documents (count_padded_members(body))",
-                "SELECT count_padded_members(body) FROM documents WHERE id = 7",
-                "SELECT cardinality(ARRAY[%s]::char(10000000)[])"
+                "SELECT count_padded_members(body) FROM documents WHERE id = 7"
             })
-    void paddingOfConstructorMembersCountsTowardTheMemoryLimit(String template) {
+    void paddingOfConstructorMembersCountsTowardTheMemoryLimit(String statement) {
         createDocuments(ClusterVersion.SUPPORTED);
         // Each array has a padded size of 15 GB, so the check must precede its completion.
         client.execute("""
@@ -149,7 +148,6 @@ class BuildLimitsTest {
                 SELECT cardinality(ARRAY[%s]::char(10000000)[]) $$""".formatted("body,".repeat(1499) + "body"));
         other.run("UPDATE documents SET body = 'x' WHERE id = 7");
         cluster.settle();
-        String statement = template.replace("%s", "'a',".repeat(1499) + "'a'");
 
         assertThat(catchError(() -> client.execute(statement)).code()).isEqualTo("54000");
     }

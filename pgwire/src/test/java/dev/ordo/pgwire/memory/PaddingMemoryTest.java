@@ -15,10 +15,16 @@ import org.junit.jupiter.params.provider.CsvSource;
 /** A value of {@code char(n)} can be far larger than its input. */
 class PaddingMemoryTest extends ServerFixture {
     @ParameterizedTest
-    @CsvSource({"char(4096), E:53200", "char(10), D:10000", "varchar(4096), D:10000"})
-    void planReservesThePaddingOfItsConstants(String typeName, String expectedResponse) throws IOException {
+    @CsvSource({
+        "char(10000000), 20, E:53200",
+        "char(4096), 10000, E:53200",
+        "char(10), 10000, D:10000",
+        "varchar(4096), 10000, D:10000"
+    })
+    void planReservesThePaddingOfItsConstants(String typeName, int memberCount, String expectedResponse)
+            throws IOException {
         server.engine.limitMemory(24 << 20);
-        String members = "'a',".repeat(9999) + "'a'";
+        String members = "'a',".repeat(memberCount - 1) + "'a'";
 
         assertThat(client.query("SELECT cardinality(ARRAY[%s]::%s[])".formatted(members, typeName)))
                 .contains(expectedResponse);
@@ -31,6 +37,17 @@ class PaddingMemoryTest extends ServerFixture {
 
         assertThat(client.query(
                         "INSERT INTO codes VALUES (1, 'a') ON CONFLICT (id) WHERE code = 'a'::char(5000) DO NOTHING"))
+                .contains("C:INSERT 0 1");
+    }
+
+    @Test
+    void batchOfWideConstantsMatchesAPartialIndex() throws IOException {
+        client.queryRows(
+                "CREATE TABLE codes (id int, code char(5000)); CREATE UNIQUE INDEX ON codes (id) WHERE code = 'a'::char(5000)");
+        String rows = "(1, 'a'), ".repeat(299) + "(1, 'a')";
+
+        assertThat(client.query(
+                        "INSERT INTO codes VALUES %s ON CONFLICT (id) WHERE code = 'a' DO NOTHING".formatted(rows)))
                 .contains("C:INSERT 0 1");
     }
 

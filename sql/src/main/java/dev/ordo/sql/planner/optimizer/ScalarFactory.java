@@ -12,7 +12,6 @@ import dev.ordo.sql.replay.ValueCosts;
 import dev.ordo.sql.type.Cast;
 import dev.ordo.sql.type.CastContext;
 import dev.ordo.sql.type.Casts;
-import dev.ordo.sql.type.Modifiers;
 import dev.ordo.sql.type.SqlType;
 import dev.ordo.sql.type.Types;
 import dev.ordo.sql.type.Values;
@@ -33,9 +32,6 @@ public final class ScalarFactory {
     /** The charge for a planning step covers a folded cast that grows its constant by up to this size. */
     private static final int MAX_UNCHARGED_GROWTH_BYTES = 128;
 
-    /** Casts to a wide {@code char(n)} are folded until their results exceed this total size. */
-    private static final int MAX_FOLDED_PADDING_BYTES = 1 << 20;
-
     /** Folding stops once it has discarded results of this total size, which bounds the time of planning. */
     private static final int MAX_DISCARDED_BYTES = 1 << 20;
 
@@ -44,7 +40,6 @@ public final class ScalarFactory {
 
     private final PlanningContext context;
     private long discardedBytes;
-    private long foldedPaddingBytes;
 
     ScalarFactory(PlanningContext context) {
         this.context = context;
@@ -62,9 +57,7 @@ public final class ScalarFactory {
                     : share(value, record -> castFields(record, target, castContext));
         }
         Cast cast = Casts.resolve(source, target, castContext);
-        boolean isWide = Modifiers.hasWidePadding(target) && !context.catalog.hasVersion5Semantics();
-        if (value instanceof Scalar.Constant constant && (!isWide || foldedPaddingBytes <= MAX_FOLDED_PADDING_BYTES)) {
-            foldedPaddingBytes += isWide ? target.precision() : 0;
+        if (value instanceof Scalar.Constant constant) {
             Scalar folded = foldCast(constant, target, cast);
             if (folded != null) {
                 return folded;
@@ -76,8 +69,7 @@ public final class ScalarFactory {
         }
         context.isImmutable &= Casts.isImmutable(source, target);
         context.parsesInterval |= Casts.parsesInterval(source, target);
-        Scalar result = SpecialFormExpression.createCast(value, target, cast, castContext);
-        return isWide ? result : evaluateOnce(result); // An execution would retain each cached result.
+        return evaluateOnce(SpecialFormExpression.createCast(value, target, cast, castContext));
     }
 
     private Scalar castFields(Scalar record, SqlType target, CastContext castContext) {
