@@ -94,6 +94,7 @@ A last test of the fixes, at 9b2b03a5, found five bugs. The worst, a regression 
 | Later fixes of padding, admission and shutdowns | To 95eea4e7 | 2 | An array constructor's padding still ended a site |
 | The fix of that padding | 95eea4e7 | 2 | A wide constant matched no partial index |
 | Its correction | 242b891c | 2 | So it did in a batch of 300 rows |
+| Its second correction | 3f8ba8ae | 2 | Wide constants in a CHECK still end a site |
 
 None found a lost commit. At d8342b12, the extended checker ran with production's compiler flags, and had 32,000 to 40,000 transactions in flight in a view change, on hot rows and in a rejoin of 200 MB.
 It covered 196 promises, and its two violations were its own errors. A second run with the default flags had one violation, which coincides with a step that turns replay off, and its rejoin had too few transactions in flight.

@@ -16,7 +16,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 class PaddingMemoryTest extends ServerFixture {
     @ParameterizedTest
     @CsvSource({
-        "char(10000000), 20, E:53200",
+        "char(10000000), 1500, E:53200",
         "char(4096), 10000, E:53200",
         "char(10), 10000, D:10000",
         "varchar(4096), 10000, D:10000"
@@ -61,6 +61,23 @@ class PaddingMemoryTest extends ServerFixture {
         List<String> responses = queryPaddedCalls("SELECT num_nonnulls(%s) FROM notes");
 
         ExpectedFailure.assertStillFails("D:60", () -> assertThat(responses).contains("E:53200"));
+    }
+
+    /** Each statement retains 60 constants of 1 MB. */
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
+            "CREATE TABLE codes (code text CHECK (%s true)); INSERT INTO codes VALUES ('b')" | "code::bpchar <> 'a%d'::char(1000000) AND " | C:INSERT 0 1
+            "DO $$ DECLARE code bpchar = 'b'; BEGIN %s END $$" | "PERFORM code <> 'a%d'::char(1000000);" | C:DO
+            """)
+    void constantsOfADefinitionOrARoutineAreReserved(String template, String partTemplate, String observedResponse)
+            throws IOException {
+        server.engine.limitMemory(24 << 20);
+        String parts = IntStream.range(0, 60).mapToObj(partTemplate::formatted).collect(Collectors.joining());
+
+        List<String> responses = client.query(template.formatted(parts));
+
+        ExpectedFailure.assertStillFails(
+                observedResponse, () -> assertThat(responses).contains("E:53200"));
     }
 
     /** The 60 distinct expressions take 60 MB together. */
