@@ -36,6 +36,7 @@
 - [After a burst, one or two sites refuse all of its excess](few-sites-refuse-a-burst.md)
 - [After a failover, a client's first commit waits for the full lease of its dead site](failover-waits-for-full-lease.md)
 - [An outdated unique index stalls the writers of a large table](outdated-unique-index-stalls-writers.md)
+- [An overload makes sites fall behind, and one ended its sessions](overload-ends-sessions-of-lagging-site.md)
 - [An unstaged large commit delays others](unstaged-large-commit-delays-others.md)
 - [Behind PgBouncer, a pgjdbc client inherits another client's DMY](pooled-client-inherits-day-first-order.md)
 - [Beyond the cores' capacity, a sales opening times out in the clients' pools](sales-opening-queues-in-pools.md)
